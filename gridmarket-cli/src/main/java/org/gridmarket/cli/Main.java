@@ -1,0 +1,39 @@
+package org.gridmarket.cli;
+
+import org.gridmarket.core.InvalidInputException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code gridmarket} command. */
+@Command(
+        name = "gridmarket",
+        description = "A continuous electricity market that allocates flexible demand within network limits.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    public static final int EXIT_SUCCESS = 0;
+    public static final int EXIT_FAILED_CHECK = 1;
+    public static final int EXIT_BAD_INPUT = 2;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
+                    if (!(exception instanceof InvalidInputException)) {
+                        throw exception;
+                    }
+                    commandLine.getErr().println("error: " + exception.getMessage());
+                    return EXIT_BAD_INPUT;
+                });
+    }
+}

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.gridmarket</groupId>
+    <artifactId>gridmarket</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>gridmarket-client</artifactId>
+  <description>Routing, batching, retries and event streams.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,19 @@
+package org.gridmarket.core.market;
+
+/** What a shard did with a command. Only {@link Decided} changes state. */
+public sealed interface CommandOutcome {
+    CommandOutcome DECIDED = new Decided();
+    CommandOutcome UNKNOWN_DEVICE = new UnknownDevice();
+
+    /** The market decided the command. Its decision was the only event that the call emitted. */
+    record Decided() implements CommandOutcome {}
+
+    /** No market of this shard has the device. */
+    record UnknownDevice() implements CommandOutcome {}
+
+    /** The sequence was decided before. The decision is in the device's history, at or before {@code lastPosition}. */
+    record Repeated(long lastPosition) implements CommandOutcome {}
+
+    /** The sequence skips a number. */
+    record Gap(long expectedSequence) implements CommandOutcome {}
+}

@@ -1,0 +1,50 @@
+package org.gridmarket.core.order;
+
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A well-formed request from a device.
+ *
+ * @param sequence the device's number for this command; the first is 1
+ * @param terms the order's new terms; null exactly when {@code action} is a cancel
+ * @param quoteVersion the quote at which the order must fill whole, or {@link #NO_QUOTE}
+ */
+public record Command(
+        String deviceId,
+        long sequence,
+        Action action,
+        String orderId,
+        @Nullable OrderTerms terms,
+        long quoteVersion) {
+    public static final long NO_QUOTE = 0;
+
+    public Command {
+        Limits.checkId("device id", deviceId);
+        Limits.checkId("order id", orderId);
+        Limits.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
+        Limits.checkRange("quote version", quoteVersion, 0, Long.MAX_VALUE);
+        if ((terms == null) != (action == Action.CANCEL)) {
+            throw new InvalidInputException(
+                    terms == null ? "a place or amend command needs order terms" : "a cancel takes no order terms");
+        }
+    }
+
+    /** Returns a hash of the payload, which tells a repeat from another command with the same sequence. */
+    public long computeFingerprint() {
+        long hash = Hashing.combine(Hashing.hashText(orderId), action.ordinal());
+        hash = Hashing.combine(hash, quoteVersion);
+        if (terms == null) {
+            return hash;
+        }
+        hash = Hashing.combine(hash, terms.side().ordinal());
+        hash = Hashing.combine(hash, terms.energyWh());
+        hash = Hashing.combine(hash, terms.earliestStartMillis());
+        hash = Hashing.combine(hash, terms.deadlineMillis());
+        hash = Hashing.combine(hash, terms.maxPowerWatts());
+        hash = Hashing.combine(hash, terms.serviceLevel().ordinal());
+        return Hashing.combine(hash, terms.limitPrice());
+    }
+}

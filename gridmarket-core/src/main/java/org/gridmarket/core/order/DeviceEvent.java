@@ -1,0 +1,67 @@
+package org.gridmarket.core.order;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event of a device, with its schedule changes. The market reuses the instance, so a receiver copies what it needs
+ * before it returns.
+ *
+ * <p>A change lies inside one slot, on whole seconds. Its power and energy are the signed change in the device's
+ * import, and its amount is positive when the device pays.
+ */
+public interface DeviceEvent {
+    /** The {@link #getPreviousPosition} of a device's first event. */
+    long NO_POSITION = -1;
+
+    String getDeviceId();
+
+    String getFeederId();
+
+    /** Returns the device's gapless event number; the first is 1. */
+    long getSequence();
+
+    /** Returns the history position that the receiver assigned to this device's previous event. */
+    long getPreviousPosition();
+
+    EventType getType();
+
+    long getTimeMillis();
+
+    /** Returns the command that this event decides, or null if the market caused the event. */
+    @Nullable
+    Command getCommand();
+
+    String getOrderId();
+
+    OrderStatus getStatus();
+
+    @Nullable
+    RefusalReason getRefusalReason();
+
+    /** Returns the order's firm energy after the event, delivered or not. */
+    long getFilledWh();
+
+    /** Returns the order's energy that waits in the queue. */
+    long getQueuedWh();
+
+    /** Returns the cancelled or amended energy that stays firm because others rely on it. It queues for release. */
+    long getPendingReleaseWh();
+
+    long getQuoteVersion();
+
+    int getQuoteAgeMillis();
+
+    int getChangeCount();
+
+    FillKind getChangeKind(int index);
+
+    long getChangeStartMillis(int index);
+
+    long getChangeEndMillis(int index);
+
+    int getChangePowerWatts(int index);
+
+    int getChangeEnergyWh(int index);
+
+    long getChangeAmount(int index);
+}

@@ -1,0 +1,16 @@
+package org.gridmarket.core.order;
+
+/** The cause of a device event. The first four are decisions: each executed command yields exactly one of them. */
+public enum EventType {
+    ACCEPTED,
+    AMENDED,
+    CANCELLED,
+    REFUSED,
+    /** Queued energy was filled. */
+    FILLED,
+    /** A release that had waited for headroom was executed. */
+    RELEASED,
+    CURTAILED,
+    /** The deadline passed with energy unfilled. */
+    EXPIRED
+}

@@ -1,0 +1,8 @@
+package org.gridmarket.core.order;
+
+/** The kind of a schedule change. */
+public enum FillKind {
+    FILL,
+    RELEASE,
+    CURTAILMENT
+}

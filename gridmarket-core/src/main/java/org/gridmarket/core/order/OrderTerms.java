@@ -1,0 +1,41 @@
+package org.gridmarket.core.order;
+
+import java.time.Instant;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+
+/**
+ * The service that an order requests. The market trades the whole seconds inside the window.
+ *
+ * @param energyWh the total energy, including what an amended order has already received
+ * @param earliestStartMillis the start of the window; any past time, such as 0, means now
+ * @param limitPrice the worst acceptable price in pence per MWh, or {@link #NO_LIMIT_PRICE}
+ */
+public record OrderTerms(
+        Side side,
+        long energyWh,
+        long earliestStartMillis,
+        long deadlineMillis,
+        long maxPowerWatts,
+        ServiceLevel serviceLevel,
+        int limitPrice) {
+    public static final int NO_LIMIT_PRICE = Integer.MIN_VALUE;
+
+    public OrderTerms {
+        Limits.checkEnergy("energy", energyWh);
+        Limits.checkPower("max power", maxPowerWatts, 1, Limits.MAX_DEVICE_WATTS);
+        Limits.checkTime("earliest start", earliestStartMillis);
+        Limits.checkTime("deadline", deadlineMillis);
+        if (deadlineMillis <= earliestStartMillis) {
+            throw new InvalidInputException("deadline " + Instant.ofEpochMilli(deadlineMillis)
+                    + " is not after earliest start " + Instant.ofEpochMilli(earliestStartMillis));
+        }
+        if (limitPrice != NO_LIMIT_PRICE) {
+            Limits.checkPrice("limit price", limitPrice);
+        }
+    }
+
+    public boolean hasLimitPrice() {
+        return limitPrice != NO_LIMIT_PRICE;
+    }
+}

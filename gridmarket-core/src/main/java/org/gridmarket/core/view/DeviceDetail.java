@@ -1,0 +1,27 @@
+package org.gridmarket.core.view;
+
+import java.util.List;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTerms;
+
+/**
+ * A device with its live orders.
+ *
+ * @param nextSequence the sequence that the device's next command must carry
+ * @param lastPosition the history position of the last event, or {@link DeviceEvent#NO_POSITION}
+ */
+public record DeviceDetail(
+        Device device,
+        boolean removed,
+        long nextSequence,
+        long lastEventSequence,
+        long lastPosition,
+        List<Order> orders) {
+    /** A live order. {@code schedule} holds its firm fills in slots that have not closed. */
+    public record Order(String orderId, OrderTerms terms, OrderStatus status, long filledWh, List<Fill> schedule) {}
+
+    /** Constant signed import over an interval, and the amount that the device pays for it. */
+    public record Fill(long startMillis, long endMillis, int powerWatts, long amount) {}
+}

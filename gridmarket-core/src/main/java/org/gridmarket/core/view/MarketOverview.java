@@ -1,0 +1,28 @@
+package org.gridmarket.core.view;
+
+import org.gridmarket.core.network.NetworkNode;
+
+/**
+ * The headline figures of a market, cheap enough to list for all markets every second. Figures cover the subtree.
+ *
+ * @param quoting whether any slot is open
+ * @param flowWatts base plus committed net import in the current slot
+ * @param price the current slot's price in pence per MWh, or 0 if that slot is not open
+ * @param peakLoadingPermille the highest flow over the horizon as a share of the limit in its direction
+ * @param boundaryAgeMillis see {@link Quote}
+ * @param cutOff whether the parent's signals are overdue
+ */
+public record MarketOverview(
+        NetworkNode node,
+        boolean quoting,
+        long deviceCount,
+        long liveOrderCount,
+        long queuedOrderCount,
+        long flowWatts,
+        long importLimitWatts,
+        long exportLimitWatts,
+        int price,
+        int peakLoadingPermille,
+        long boundaryAgeMillis,
+        boolean cutOff,
+        ChangeStatus changeStatus) {}
