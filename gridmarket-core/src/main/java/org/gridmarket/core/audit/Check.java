@@ -1,0 +1,23 @@
+package org.gridmarket.core.audit;
+
+/** A promise that an audit checks. */
+public enum Check {
+    LIMITS("committed flow stays within every node's limits"),
+    EVENT_SEQUENCE("each device's events are gapless and in order"),
+    ONE_DECISION("each command has exactly one decision"),
+    QUOTE_AGE("no quote older than 1 s executes"),
+    SCHEDULE("each schedule change is consistent and not in the past"),
+    MONEY("every account equals its recomputed postings"),
+    REPLICA_LOGS("the replicas' logs and state hashes agree"),
+    HISTORY("each stored history equals the replayed events");
+
+    private final String promise;
+
+    Check(String promise) {
+        this.promise = promise;
+    }
+
+    public String getPromise() {
+        return promise;
+    }
+}

@@ -1,0 +1,218 @@
+package org.gridmarket.core.audit;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.DeviceEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums schedule changes up the network and checks the flow through every node against its limits.
+ *
+ * <p>{@link #finish} checks every instant of the final schedule, and accepts the shards' events in any interleaving.
+ * {@link #checkCommit} also finds an overload that was later undone, but needs them in causal order. It is not
+ * thread-safe.
+ */
+public final class FlowAudit {
+    private static final long MILLIS_PER_SECOND = 1000;
+
+    private final Violations violations;
+    private final Map<String, Node> nodesById = new HashMap<>();
+    private final List<SlotFlow> uncheckedFlows = new ArrayList<>();
+    private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
+    private long closedBeforeMillis;
+
+    private static final class Node {
+        final String id;
+        final @Nullable Node parent;
+        final NodeCapacity capacity;
+        final Long2ObjectMap<SlotFlow> flowsBySlot = new Long2ObjectOpenHashMap<>();
+        boolean open;
+
+        Node(String id, @Nullable Node parent) {
+            this.id = id;
+            this.parent = parent;
+            this.capacity = new NodeCapacity(parent == null ? null : parent.capacity);
+        }
+
+        SlotFlow getFlow(long slotStartMillis) {
+            SlotFlow flow = flowsBySlot.get(slotStartMillis);
+            if (flow == null) {
+                flow = new SlotFlow(this, slotStartMillis, parent == null ? null : parent.getFlow(slotStartMillis));
+                flowsBySlot.put(slotStartMillis, flow);
+            }
+            return flow;
+        }
+    }
+
+    /** The net flexible import through one node during one slot. */
+    private static final class SlotFlow {
+        final Node node;
+        final long startMillis;
+        final @Nullable SlotFlow parent;
+
+        /** The change in flow at each instant strictly inside the slot. */
+        final Long2LongOpenHashMap stepWatts = new Long2LongOpenHashMap(0);
+
+        long lastInstantWatts;
+        boolean unchecked;
+
+        SlotFlow(Node node, long startMillis, @Nullable SlotFlow parent) {
+            this.node = node;
+            this.startMillis = startMillis;
+            this.parent = parent;
+        }
+    }
+
+    public FlowAudit(Violations violations) {
+        this.violations = violations;
+    }
+
+    /** Receives an operation that a shard accepted. A change to an open market waits for {@link #markEffective}. */
+    public void apply(Operation operation) {
+        if (operation instanceof Operation.Configure configure) {
+            slotMillis = configure.parameters().getSlotMillis();
+        } else if (operation instanceof Operation.AddMarket market) {
+            Node parent = null;
+            for (String ancestorId : market.ancestorIds()) {
+                parent = addNode(ancestorId, parent);
+            }
+            addNode(market.marketId(), parent).capacity.setRatings(market.node());
+        } else if (operation instanceof Operation.SetLimit limit) {
+            getNode(limit.marketId()).capacity.requestLimit(limit);
+        } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
+            baseLoad.loads().forEach(getNode(baseLoad.marketId()).capacity::requestBaseLoad);
+        } else if (operation instanceof Operation.OpenMarket market && !getNode(market.marketId()).open) {
+            Node node = getNode(market.marketId());
+            node.open = true;
+            node.capacity.markEffective(0);
+        }
+    }
+
+    /** Holds a market to its claim, made at {@code marketMillis}, that none of its changes is pending. */
+    public void markEffective(String nodeId, long marketMillis) {
+        // A curtailment starts on the next whole second.
+        long fromMillis = (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
+        getNode(nodeId).capacity.markEffective(fromMillis);
+        for (Node node = getNode(nodeId); node != null; node = node.parent) {
+            node.flowsBySlot.values().forEach(this::markUnchecked);
+        }
+    }
+
+    public void accept(DeviceEvent event) {
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            addChange(
+                    event.getFeederId(),
+                    event.getChangeStartMillis(index),
+                    event.getChangeEndMillis(index),
+                    event.getChangePowerWatts(index));
+        }
+    }
+
+    /** Receives one schedule change, for a caller that no longer has its event. */
+    public void addChange(String feederId, long startMillis, long endMillis, long powerWatts) {
+        long slotStartMillis = startMillis - startMillis % slotMillis;
+        long slotEndMillis = slotStartMillis + slotMillis;
+        if (endMillis > slotEndMillis || slotStartMillis < closedBeforeMillis) {
+            violations.add(
+                    Check.SCHEDULE,
+                    "a change on feeder '" + feederId + "' from " + Instant.ofEpochMilli(startMillis) + " to "
+                            + Instant.ofEpochMilli(endMillis) + " is not inside one open slot");
+            return;
+        }
+        for (SlotFlow flow = getNode(feederId).getFlow(slotStartMillis); flow != null; flow = flow.parent) {
+            if (startMillis > slotStartMillis) {
+                flow.stepWatts.addTo(startMillis, powerWatts);
+            }
+            if (endMillis < slotEndMillis) {
+                flow.stepWatts.addTo(endMillis, -powerWatts);
+            } else {
+                flow.lastInstantWatts += powerWatts;
+                markUnchecked(flow);
+            }
+        }
+    }
+
+    /** Checks the last instant of each slot that changed since the previous call. */
+    public void checkCommit() {
+        for (SlotFlow flow : uncheckedFlows) {
+            flow.unchecked = false;
+            checkInstant(flow.node, flow.startMillis + slotMillis - 1, flow.lastInstantWatts, "after a commit");
+        }
+        uncheckedFlows.clear();
+    }
+
+    /** Checks every instant of the slots that end by {@code marketMillis}, and frees their memory. */
+    public void closeSlots(long marketMillis) {
+        long beforeMillis = marketMillis - marketMillis % slotMillis;
+        if (beforeMillis <= closedBeforeMillis) {
+            return;
+        }
+        closedBeforeMillis = beforeMillis;
+        for (Node node : nodesById.values()) {
+            for (long slotStartMillis : node.flowsBySlot.keySet().toLongArray()) {
+                if (slotStartMillis < beforeMillis) {
+                    checkFinalSchedule(node.flowsBySlot.remove(slotStartMillis));
+                }
+            }
+        }
+    }
+
+    public void finish() {
+        closeSlots(Long.MAX_VALUE);
+    }
+
+    private void checkFinalSchedule(SlotFlow flow) {
+        flow.stepWatts.addTo(flow.startMillis, 0);
+        flow.node.capacity.forEachLimitEdge(edgeMillis -> {
+            if (edgeMillis > flow.startMillis && edgeMillis < flow.startMillis + slotMillis) {
+                flow.stepWatts.addTo(edgeMillis, 0);
+            }
+        });
+        long[] instants = flow.stepWatts.keySet().toLongArray();
+        Arrays.sort(instants);
+        long watts = flow.lastInstantWatts;
+        for (int index = instants.length - 1; index >= 0; index--) {
+            checkInstant(flow.node, instants[index], watts, "in the final schedule");
+            watts -= flow.stepWatts.get(instants[index]);
+        }
+    }
+
+    private void checkInstant(Node node, long instantMillis, long watts, String occasion) {
+        NodeCapacity.Bounds bounds = node.capacity.computeBounds(instantMillis);
+        if (watts < bounds.minimumWatts() || watts > bounds.maximumWatts()) {
+            violations.add(
+                    Check.LIMITS,
+                    "node '" + node.id + "' has a flexible import of " + watts + " W at "
+                            + Instant.ofEpochMilli(instantMillis) + " " + occasion + "; its limits allow "
+                            + bounds.minimumWatts() + " to " + bounds.maximumWatts() + " W");
+        }
+    }
+
+    private void markUnchecked(SlotFlow flow) {
+        if (!flow.unchecked) {
+            flow.unchecked = true;
+            uncheckedFlows.add(flow);
+        }
+    }
+
+    private Node addNode(String nodeId, @Nullable Node parent) {
+        return nodesById.computeIfAbsent(nodeId, id -> new Node(id, parent));
+    }
+
+    private Node getNode(String nodeId) {
+        Node node = nodesById.get(nodeId);
+        if (node == null) {
+            throw new IllegalStateException("the audit has received no AddMarket operation for node '" + nodeId + "'");
+        }
+        return node;
+    }
+}

@@ -1,0 +1,133 @@
+package org.gridmarket.core.audit;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.Posting;
+import org.gridmarket.core.settlement.SettlementRow;
+
+/**
+ * Recomputes each account from its own source, and compares it with the settlement that the markets report. Device
+ * accounts come from the events, the supplier's from energy times price, and rent from each market's component of each
+ * posting. No account is derived from the others. It is not thread-safe.
+ */
+public final class MoneyAudit {
+    private final Violations violations;
+    private final Map<String, Long2ObjectMap<Accounts>> ledgersByNodeId = new HashMap<>();
+
+    /** For each market, the ledgers from the root to that market. */
+    private final Map<String, List<Long2ObjectMap<Accounts>>> pathsByNodeId = new HashMap<>();
+
+    private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
+
+    private static final class Accounts {
+        long charged;
+        long paidToDevices;
+        long paidToSupply;
+        long rent;
+        Money reported = Money.ZERO;
+    }
+
+    public MoneyAudit(Violations violations) {
+        this.violations = violations;
+    }
+
+    /** Receives an operation that a shard accepted. */
+    public void apply(Operation operation) {
+        if (operation instanceof Operation.Configure configure) {
+            slotMillis = configure.parameters().getSlotMillis();
+        } else if (operation instanceof Operation.AddMarket market) {
+            List<Long2ObjectMap<Accounts>> path = new ArrayList<>();
+            market.ancestorIds().forEach(id -> path.add(getLedger(id)));
+            path.add(getLedger(market.marketId()));
+            pathsByNodeId.put(market.marketId(), path);
+        }
+    }
+
+    public void accept(Posting posting) {
+        List<Long2ObjectMap<Accounts>> path = pathsByNodeId.get(posting.feederId());
+        if (path == null || path.size() != posting.rentByDepth().size()) {
+            violations.add(Check.MONEY, posting + " does not have one rent for each market on its path");
+            return;
+        }
+        long energyCost = posting.energyWh() * posting.energyPrice();
+        getAccounts(path.get(path.size() - 1), posting.slotStartMillis()).paidToSupply += energyCost;
+        long totalRent = 0;
+        for (int depth = 0; depth < path.size(); depth++) {
+            long rent = posting.rentByDepth().get(depth);
+            getAccounts(path.get(depth), posting.slotStartMillis()).rent += rent;
+            totalRent += rent;
+        }
+        if (posting.deviceAmount() != energyCost + totalRent) {
+            violations.add(Check.MONEY, posting + " does not balance");
+        }
+    }
+
+    public void accept(DeviceEvent event) {
+        Long2ObjectMap<Accounts> ledger = getLedger(event.getFeederId());
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            Accounts accounts = getAccounts(ledger, event.getChangeStartMillis(index) / slotMillis * slotMillis);
+            boolean isBuy = (event.getChangePowerWatts(index) > 0) == (event.getChangeKind(index) == FillKind.FILL);
+            if (isBuy) {
+                accounts.charged += event.getChangeAmount(index);
+            } else {
+                accounts.paidToDevices -= event.getChangeAmount(index);
+            }
+        }
+    }
+
+    /** Receives a row of the settlement ahead of {@link #compare}, such as that of a slot that has just closed. */
+    public void accept(SettlementRow row) {
+        Accounts accounts = getAccounts(getLedger(row.nodeId()), row.slotStartMillis());
+        accounts.reported = accounts.reported.plus(row.money());
+    }
+
+    /** Ends the audit. {@code remainingRows} and the rows accepted before must cover exactly the events received. */
+    public void compare(List<SettlementRow> remainingRows) {
+        remainingRows.forEach(this::accept);
+        Map<Long, Long> imbalanceBySlot = new HashMap<>();
+        ledgersByNodeId.forEach((nodeId, ledger) -> {
+            for (Long2ObjectMap.Entry<Accounts> entry : ledger.long2ObjectEntrySet()) {
+                Accounts accounts = entry.getValue();
+                compareAccounts(nodeId, entry.getLongKey(), accounts);
+                long imbalance = accounts.charged - accounts.paidToDevices - accounts.paidToSupply - accounts.rent;
+                imbalanceBySlot.merge(entry.getLongKey(), imbalance, Long::sum);
+            }
+        });
+        imbalanceBySlot.forEach((slotStartMillis, imbalance) -> {
+            if (imbalance != 0) {
+                violations.add(
+                        Check.MONEY,
+                        "in slot " + Instant.ofEpochMilli(slotStartMillis) + ", charges exceed payments plus rent by "
+                                + imbalance + " units");
+            }
+        });
+    }
+
+    private void compareAccounts(String nodeId, long slotStartMillis, Accounts accounts) {
+        Money recomputed = new Money(accounts.charged, accounts.paidToDevices, accounts.paidToSupply, accounts.rent);
+        if (!recomputed.equals(accounts.reported)) {
+            violations.add(
+                    Check.MONEY,
+                    "node '" + nodeId + "' reports " + accounts.reported + " for slot "
+                            + Instant.ofEpochMilli(slotStartMillis) + "; recomputed " + recomputed);
+        }
+    }
+
+    private Long2ObjectMap<Accounts> getLedger(String nodeId) {
+        return ledgersByNodeId.computeIfAbsent(nodeId, id -> new Long2ObjectOpenHashMap<>());
+    }
+
+    private static Accounts getAccounts(Long2ObjectMap<Accounts> ledger, long slotStartMillis) {
+        return ledger.computeIfAbsent(slotStartMillis, key -> new Accounts());
+    }
+}

@@ -1,0 +1,117 @@
+package org.gridmarket.core.audit;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.gridmarket.core.market.Operation.SetLimit;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.NetworkNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flexible flow that a node's limits and its subtree's base load permit. While a change is pending, the market
+ * promises only the loosest of the old and new values.
+ */
+final class NodeCapacity {
+    private static final long PENDING = Long.MAX_VALUE;
+
+    private final List<LimitChange> limitChanges = new ArrayList<>();
+    private final Long2ObjectMap<Load> loadsByPeriod = new Long2ObjectOpenHashMap<>();
+    private final Set<Long> pendingPeriods = new HashSet<>();
+    private final @Nullable NodeCapacity parent;
+    private long importLimitWatts;
+    private long exportLimitWatts;
+
+    /** The permitted range of net flexible import. */
+    record Bounds(long minimumWatts, long maximumWatts) {}
+
+    private record LimitChange(SetLimit limit, long effectiveMillis) {}
+
+    /** The base load of one half hour, as the range of the effective and pending forecasts. */
+    private static final class Load {
+        long latestWatts;
+        long lowestWatts;
+        long highestWatts;
+        long subtreeLowestWatts;
+        long subtreeHighestWatts;
+    }
+
+    NodeCapacity(@Nullable NodeCapacity parent) {
+        this.parent = parent;
+    }
+
+    void setRatings(NetworkNode node) {
+        importLimitWatts = node.importLimitWatts();
+        exportLimitWatts = node.exportLimitWatts();
+    }
+
+    void requestLimit(SetLimit limit) {
+        limitChanges.add(new LimitChange(limit, PENDING));
+    }
+
+    void requestBaseLoad(BaseLoad baseLoad) {
+        Load load = getLoad(baseLoad.startMillis());
+        long watts = baseLoad.watts();
+        load.latestWatts = watts;
+        setLoadRange(baseLoad.startMillis(), Math.min(load.lowestWatts, watts), Math.max(load.highestWatts, watts));
+        pendingPeriods.add(baseLoad.startMillis());
+    }
+
+    /** Makes all requested changes binding. A half hour that began before {@code fromMillis} keeps its load range. */
+    void markEffective(long fromMillis) {
+        limitChanges.replaceAll(
+                change -> change.effectiveMillis() == PENDING ? new LimitChange(change.limit(), fromMillis) : change);
+        for (long periodMillis : pendingPeriods) {
+            if (periodMillis >= fromMillis) {
+                long watts = getLoad(periodMillis).latestWatts;
+                setLoadRange(periodMillis, watts, watts);
+            }
+        }
+        pendingPeriods.clear();
+    }
+
+    Bounds computeBounds(long instantMillis) {
+        long importWatts = importLimitWatts;
+        long exportWatts = exportLimitWatts;
+        for (LimitChange change : limitChanges) {
+            SetLimit limit = change.limit();
+            if (limit.startMillis() <= instantMillis && instantMillis < limit.endMillis()) {
+                boolean isEffective = change.effectiveMillis() <= instantMillis;
+                importWatts = Math.max(isEffective ? 0 : importWatts, limit.importLimitWatts());
+                exportWatts = Math.max(isEffective ? 0 : exportWatts, limit.exportLimitWatts());
+            }
+        }
+        Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
+        return new Bounds(
+                Math.min(0, -exportWatts - load.subtreeHighestWatts),
+                Math.max(0, importWatts - load.subtreeLowestWatts));
+    }
+
+    /** Passes on each instant at which a limit may change. */
+    void forEachLimitEdge(LongConsumer consumer) {
+        for (LimitChange change : limitChanges) {
+            consumer.accept(change.limit().startMillis());
+            consumer.accept(change.limit().endMillis());
+            consumer.accept(change.effectiveMillis());
+        }
+    }
+
+    private void setLoadRange(long periodMillis, long lowestWatts, long highestWatts) {
+        Load own = getLoad(periodMillis);
+        for (NodeCapacity node = this; node != null; node = node.parent) {
+            Load load = node.getLoad(periodMillis);
+            load.subtreeLowestWatts += lowestWatts - own.lowestWatts;
+            load.subtreeHighestWatts += highestWatts - own.highestWatts;
+        }
+        own.lowestWatts = lowestWatts;
+        own.highestWatts = highestWatts;
+    }
+
+    private Load getLoad(long periodMillis) {
+        return loadsByPeriod.computeIfAbsent(periodMillis, key -> new Load());
+    }
+}
