@@ -1,0 +1,37 @@
+package org.gridmarket.replication;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's view of itself and its group.
+ *
+ * @param members the newest membership in this replica's log, sorted; during a change, the union of old and new
+ * @param unresponsiveMembers on a leader, the followers that do not respond; while probing, the peers yet to report
+ * @param waitingFor what keeps the replica from serving, for an operator; empty if nothing does
+ */
+public record ReplicaStatus(
+        String groupId,
+        State state,
+        long term,
+        @Nullable String leaderId,
+        List<String> members,
+        List<String> unresponsiveMembers,
+        long lastLogIndex,
+        long appliedIndex,
+        long snapshotIndex,
+        String waitingFor) {
+
+    /** The life cycle of a replica. */
+    public enum State {
+        /** Loading its data, or waiting for its peers to report their terms and last entries. */
+        PROBING,
+        /** Accepting entries, but still behind the best log that a peer reported. */
+        CATCHING_UP,
+        FOLLOWER,
+        LEADER,
+        /** Stopped by a storage or state machine error. It restarts by itself. */
+        FAILED,
+        CLOSED
+    }
+}

@@ -1,0 +1,65 @@
+package org.gridmarket.replication;
+
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group. All methods are thread-safe, and only {@link #close} blocks. Futures fail with {@link
+ * ReplicationException} and complete on internal threads, which their callbacks must not block.
+ *
+ * @param <C> the context that a proposer attaches to an entry
+ */
+public interface ReplicatedLog<C> extends AutoCloseable {
+    int MAX_ENTRY_BYTES = 16 << 20;
+
+    /**
+     * Proposes an entry. Entries from one thread keep their order. {@code context} comes back exactly once: in {@link
+     * StateMachine#apply} or in {@link StateMachine#onAppendFailed}.
+     *
+     * @param data 1 to {@link #MAX_ENTRY_BYTES} remaining bytes, which are not copied and must never change
+     * @param expectedTerm the term from {@link StateMachine#onLeaderStart}; in any other term the append fails
+     */
+    void append(ByteBuffer data, long expectedTerm, C context);
+
+    /**
+     * Completes, with a log index, when this replica has applied every entry that was committed before the call. Works
+     * on followers too, and costs one round trip to a majority.
+     */
+    CompletableFuture<Long> requestReadBarrier();
+
+    /** Returns the node that this replica believes to be the leader. */
+    @Nullable
+    String getLeaderHint();
+
+    ReplicaStatus getStatus();
+
+    /** On the leader, starts a leadership transfer. Completion means that the transfer began, not that it succeeded. */
+    CompletableFuture<Void> transferLeadership(String nodeId);
+
+    /**
+     * On the leader, changes the membership by joint consensus. Each new member must already have opened the log on an
+     * empty directory. Completes when they have caught up and the new membership is committed.
+     */
+    CompletableFuture<Void> changeMembers(Set<String> nodeIds);
+
+    /** Takes a snapshot now, in addition to those that {@link ReplicationOptions} triggers. */
+    CompletableFuture<Void> takeSnapshot();
+
+    /**
+     * Operator override: stops waiting for the peers that have not answered the rejoin probe. Acknowledged entries can
+     * be lost if this replica's disk is old or empty and the only other copy is on such a peer.
+     */
+    void overrideRejoinGate();
+
+    /**
+     * Reports that the state machine's state or files are damaged. The replica stops, sets its data aside once its peers
+     * can replace it, and recovers from them.
+     */
+    void reportCorruption(String reason);
+
+    /** Stops the replica and waits for its threads. Must not be called from a {@link StateMachine} callback. */
+    @Override
+    void close();
+}

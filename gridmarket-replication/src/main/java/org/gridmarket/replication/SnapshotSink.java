@@ -1,0 +1,17 @@
+package org.gridmarket.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The destination of a snapshot. The log checksums and fsyncs every file after the {@link SnapshotTask} returns. */
+public interface SnapshotSink {
+    /** Returns an empty directory for the state files. Subdirectories are not allowed. */
+    Path getDirectory();
+
+    /**
+     * Includes the first {@code lengthBytes} of {@code file} by hard link, without copying. Those bytes must already be
+     * written and must never change; the file may grow or be deleted. It must be on the file system of the replica's
+     * directory, and its name must be unique in the snapshot.
+     */
+    void addAppendOnlyFile(Path file, long lengthBytes) throws IOException;
+}

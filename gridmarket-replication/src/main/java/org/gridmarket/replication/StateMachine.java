@@ -1,0 +1,46 @@
+package org.gridmarket.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic consumer of a {@link ReplicatedLog}.
+ *
+ * <p>Except for {@link #onAppendFailed}, calls never overlap and each happens-before the next, although the thread can
+ * change at a {@link #restore}. An exception stops the replica, which restarts later with {@link #restore}.
+ *
+ * @param <C> the context that a proposer attaches to an entry
+ */
+public interface StateMachine<C> {
+    /**
+     * Replaces the whole state. Called before the first entry, when the leader installs a snapshot, and when the replica
+     * restarts after a failure. The entries after the snapshot follow, even if they were applied before.
+     *
+     * @param snapshot null for the state before entry 1, in which case existing append-only files must be discarded
+     */
+    void restore(@Nullable SnapshotSource snapshot) throws IOException;
+
+    /**
+     * Applies a committed entry. Indexes have gaps, because Raft's own entries are not delivered.
+     *
+     * @param data the entry, which may be retained but whose bytes must not be modified
+     * @param context the proposer's context; null on other replicas, after a restart, or if the append was reported failed
+     */
+    void apply(long index, long term, ByteBuffer data, @Nullable C context) throws IOException;
+
+    /** Captures the state after the last applied entry. Must be quick: slow work belongs in the returned task. */
+    SnapshotTask captureSnapshot() throws IOException;
+
+    /** This replica leads {@code term}, and has applied all earlier terms. A failed transfer repeats the same term. */
+    void onLeaderStart(long term);
+
+    /** Follows each {@link #onLeaderStart} once, also when the replica fails or closes. */
+    void onLeaderStop();
+
+    /**
+     * An append will not come back with its context. The entry may still commit under another leader. Called on any
+     * thread, including the one inside {@link ReplicatedLog#append}.
+     */
+    void onAppendFailed(C context, ReplicationException cause);
+}

@@ -1,0 +1,12 @@
+package org.gridmarket.replication.transport;
+
+/** The streams that share a connection. The ordinal is the wire code, so new constants go last. */
+public enum ChannelType {
+    RAFT,
+    REJOIN,
+    SNAPSHOT,
+    /** For the application: messages between the state machines of different groups. */
+    SHARD,
+    /** For the application: cluster management. */
+    CONTROL
+}
