@@ -25,5 +25,9 @@
       <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-scenario</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
   </dependencies>
 </project>
