@@ -1,0 +1,111 @@
+package org.gridmarket.scenario;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.scenario.csv.CsvOutput;
+import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.ProblemHandler;
+
+/** Reads and writes devices.csv. */
+final class DevicesFile {
+    static final String NAME = "devices.csv";
+    private static final List<String> COLUMNS =
+            List.of("device_id", "home_id", "feeder_id", "kind", "max_import_kw", "max_export_kw");
+
+    private DevicesFile() {}
+
+    static void read(Path directory, NetworkFile network, Consumer<Device> action) {
+        try (CsvTable row = CsvTable.open(directory.resolve(NAME), COLUMNS)) {
+            while (row.readRow()) {
+                action.accept(parseDevice(row, network));
+            }
+        }
+    }
+
+    /** Checks each row, and the rules that span rows. */
+    static void check(Path directory, NetworkFile network, ProblemHandler problems) {
+        // Hashes take a fifth of the memory of the ids. Equal hashes only select the rows for an exact second pass.
+        LongOpenHashSet deviceHashes = new LongOpenHashSet();
+        Long2ObjectOpenHashMap<String> feedersByHomeHash = new Long2ObjectOpenHashMap<>();
+        Set<Long> conflictingHashes = new HashSet<>();
+        Map<String, Integer> deviceCounts = new HashMap<>();
+        CsvTable.read(directory.resolve(NAME), COLUMNS, problems, row -> {
+            Device device = parseDevice(row, network);
+            long deviceHash = Hashing.hashText(device.id());
+            if (!deviceHashes.add(deviceHash)) {
+                conflictingHashes.add(deviceHash);
+            }
+            long homeHash = Hashing.hashText(device.homeId());
+            String feederId = feedersByHomeHash.putIfAbsent(homeHash, device.feederId());
+            if (feederId != null && !feederId.equals(device.feederId())) {
+                conflictingHashes.add(homeHash);
+            }
+            if (deviceCounts.merge(device.feederId(), 1, Integer::sum) == Limits.MAX_DEVICES_PER_FEEDER + 1) {
+                throw row.createError("feeder_id", "the feeder has over " + Limits.MAX_DEVICES_PER_FEEDER + " devices");
+            }
+        });
+        if (!conflictingHashes.isEmpty()) {
+            reportConflicts(directory, conflictingHashes, problems);
+        }
+    }
+
+    /** Returns the id of every row, malformed or not. */
+    static Set<String> readIds(Path directory) {
+        Set<String> ids = new HashSet<>();
+        CsvTable.read(directory.resolve(NAME), COLUMNS, problem -> {}, row -> ids.add(row.getId("device_id")));
+        return ids;
+    }
+
+    static long write(Path directory, Scenario scenario) {
+        try (CsvOutput output = new CsvOutput(directory.resolve(NAME), COLUMNS)) {
+            scenario.forEachDevice(device -> {
+                output.addText(device.id()).addText(device.homeId()).addText(device.feederId());
+                output.addEnum(device.kind()).addKilo(device.maxImportWatts()).addKilo(device.maxExportWatts());
+                output.endRow();
+            });
+            return output.getRowCount();
+        }
+    }
+
+    private static void reportConflicts(Path directory, Set<Long> hashes, ProblemHandler problems) {
+        Set<String> deviceIds = new HashSet<>();
+        Map<String, String> feedersByHome = new HashMap<>();
+        CsvTable.read(directory.resolve(NAME), COLUMNS, reportedProblem -> {}, row -> {
+            String deviceId = row.getId("device_id");
+            if (hashes.contains(Hashing.hashText(deviceId)) && !deviceIds.add(deviceId)) {
+                problems.report(row.createError("device_id", "the device is defined twice"));
+            }
+            String homeId = row.getId("home_id");
+            if (hashes.contains(Hashing.hashText(homeId))) {
+                String feederId = feedersByHome.computeIfAbsent(homeId, id -> row.getId("feeder_id"));
+                if (!feederId.equals(row.getId("feeder_id"))) {
+                    problems.report(
+                            row.createError("home_id", "the home also has a device on feeder '" + feederId + "'"));
+                }
+            }
+        });
+    }
+
+    private static Device parseDevice(CsvTable row, NetworkFile network) {
+        return new Device(
+                row.getId("device_id"),
+                row.getId("home_id"),
+                network.readNodeId(
+                        row, "feeder_id", node -> node.kind() == NodeKind.FEEDER, "the node is not a feeder"),
+                row.getEnum("kind", DeviceKind.values()),
+                row.getKilo("max_import_kw", 0, Limits.MAX_DEVICE_WATTS),
+                row.getKilo("max_export_kw", 0, Limits.MAX_DEVICE_WATTS));
+    }
+}

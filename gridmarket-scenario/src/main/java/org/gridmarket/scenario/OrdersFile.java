@@ -1,0 +1,145 @@
+package org.gridmarket.scenario;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.scenario.csv.CsvOutput;
+import org.gridmarket.scenario.csv.CsvTable;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the optional orders.csv. An instance returns the rows of one file in file order. */
+final class OrdersFile implements Cursor<OrderRow> {
+    static final String NAME = "orders.csv";
+    static final List<String> COLUMNS = List.of(
+            "time",
+            "action",
+            "device_id",
+            "order_id",
+            "side",
+            "energy_kwh",
+            "earliest_start",
+            "deadline",
+            "max_power_kw",
+            "service_level",
+            "limit_price_per_mwh");
+
+    private final CsvTable table;
+    private final Consumer<String> refusalHandler;
+
+    OrdersFile(Path file, Consumer<String> refusalHandler) {
+        table = CsvTable.open(file, COLUMNS);
+        this.refusalHandler = refusalHandler;
+    }
+
+    /** Implements {@link Scenario#openOrders}. Either pass over the file parses every row before one is returned. */
+    static Cursor<OrderRow> openSorted(Path directory, Consumer<String> refusalHandler) {
+        Path file = directory.resolve(NAME);
+        if (!Files.exists(file)) {
+            return Cursor.of(List.of());
+        }
+        if (isSorted(file)) {
+            return new OrdersFile(file, refusalHandler);
+        }
+        try (OrdersFile rows = new OrdersFile(file, refusalHandler)) {
+            return OrderSorter.sortByTime(rows::forEachRemaining);
+        }
+    }
+
+    static long write(Path file, Cursor<OrderRow> rows) {
+        try (CsvOutput output = new CsvOutput(file, COLUMNS)) {
+            rows.forEachRemaining(row -> writeRow(output, row));
+            return output.getRowCount();
+        }
+    }
+
+    /** Returns null for a row that is passed to {@code refusalHandler}; throws for a malformed row. */
+    static @Nullable OrderRow parseRow(CsvTable row, Consumer<String> refusalHandler) {
+        long timeMillis = row.getTime("time");
+        Action action = row.getEnum("action", Action.values());
+        String deviceId = row.getId("device_id");
+        String orderId = row.getId("order_id");
+        if (action == Action.CANCEL) {
+            return new OrderRow(timeMillis, action, deviceId, orderId, null);
+        }
+        OrderTerms terms = parseTerms(row, refusalHandler);
+        return terms == null ? null : new OrderRow(timeMillis, action, deviceId, orderId, terms);
+    }
+
+    @Override
+    public @Nullable OrderRow readNext() {
+        while (table.readRow()) {
+            OrderRow row = parseRow(table, refusalHandler);
+            if (row != null) {
+                return row;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        table.close();
+    }
+
+    private static boolean isSorted(Path file) {
+        try (OrdersFile rows = new OrdersFile(file, refusal -> {})) {
+            long previousMillis = 0;
+            for (OrderRow row = rows.readNext(); row != null; row = rows.readNext()) {
+                if (row.timeMillis() < previousMillis) {
+                    return false;
+                }
+                previousMillis = row.timeMillis();
+            }
+            return true;
+        }
+    }
+
+    private static @Nullable OrderTerms parseTerms(CsvTable row, Consumer<String> refusalHandler) {
+        Side side = row.getEnum("side", Side.values());
+        long energyWh = row.getNumber("energy_kwh", Units::fromKilo);
+        long startMillis = row.isEmpty("earliest_start") ? 0 : row.getTime("earliest_start");
+        long deadlineMillis = row.getTime("deadline");
+        long powerWatts = row.getNumber("max_power_kw", Units::fromKilo);
+        ServiceLevel level = row.getEnum("service_level", ServiceLevel.values());
+        int limitPrice = row.isEmpty("limit_price_per_mwh")
+                ? OrderTerms.NO_LIMIT_PRICE
+                : (int) row.getNumber("limit_price_per_mwh", side::toLimitPrice);
+        try {
+            return new OrderTerms(side, energyWh, startMillis, deadlineMillis, powerWatts, level, limitPrice);
+        } catch (InvalidInputException exception) {
+            refusalHandler.accept(
+                    row.describeField(findRefusedColumn(energyWh, powerWatts)) + ": " + exception.getMessage());
+            return null;
+        }
+    }
+
+    private static String findRefusedColumn(long energyWh, long powerWatts) {
+        if (energyWh < 1 || energyWh > Limits.MAX_ORDER_WH) {
+            return "energy_kwh";
+        }
+        return powerWatts < 1 || powerWatts > Limits.MAX_DEVICE_WATTS ? "max_power_kw" : "deadline";
+    }
+
+    private static void writeRow(CsvOutput output, OrderRow row) {
+        output.addTime(row.timeMillis()).addEnum(row.action());
+        output.addText(row.deviceId()).addText(row.orderId());
+        OrderTerms terms = row.terms();
+        if (terms != null) {
+            output.addEnum(terms.side()).addKilo(terms.energyWh());
+            output.addTime(terms.earliestStartMillis()).addTime(terms.deadlineMillis());
+            output.addKilo(terms.maxPowerWatts()).addEnum(terms.serviceLevel());
+            if (terms.hasLimitPrice()) {
+                output.addPrice(terms.limitPrice());
+            }
+        }
+        output.endRow();
+    }
+}

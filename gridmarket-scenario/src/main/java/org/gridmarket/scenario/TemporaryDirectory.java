@@ -1,0 +1,58 @@
+package org.gridmarket.scenario;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+
+/** A directory of intermediate files, deleted on close. */
+public final class TemporaryDirectory implements AutoCloseable {
+    private final Path path;
+
+    /** Creates the directory inside {@code parent}, and {@code parent} if it is absent. */
+    public TemporaryDirectory(Path parent) {
+        try {
+            if (!Files.isDirectory(parent)) {
+                Files.createDirectories(parent);
+            }
+            path = Files.createTempDirectory(parent, ".gridmarket-");
+        } catch (IOException exception) {
+            throw new InvalidInputException("cannot write to the directory " + parent + ": " + exception, exception);
+        }
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Atomically replaces the parent's {@code fileName} with this directory's, or deletes it if there is none here. */
+    public void publishFile(String fileName) {
+        try {
+            if (Files.exists(path.resolve(fileName))) {
+                Files.move(path.resolve(fileName), path.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                Files.deleteIfExists(path.resolveSibling(fileName));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!Files.exists(path)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(path)) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+            Files.delete(path);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package org.gridmarket.scenario.csv;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gridmarket.core.InvalidInputException;
+
+/** Parses the times of one file: ISO 8601, and the date spellings of spreadsheets. */
+final class TimeParser {
+    private static final Pattern FORMAT = Pattern.compile(
+            "(?<first>\\d{1,4}|[a-z]{3,9})(?<separator>[-/. ])(?<second>\\d{1,2}|[a-z]{3,9}),?[-/. ](?<third>\\d{1,4})"
+                    + "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d{2})(?::(?<seconds>\\d{2})(?:[.,](?<fraction>\\d{1,9}))?)?"
+                    + "\\h*(?<half>[ap]m)? *(?<offset>Z|UTC|GMT|[-+]\\d{2}(?::?\\d{2})?)?)?",
+            Pattern.CASE_INSENSITIVE);
+    private static final String EXPECTED_FORMAT = "expected a time such as 2027-01-12T17:30:00Z";
+    private static final String SECONDS_TEMPLATE = "0000-00-00T00:00:00Z";
+    private static final String MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
+
+    private final ZoneId zone;
+    private final FileConvention<Boolean> isDayFirst;
+
+    TimeParser(CsvHeader header, ZoneId zone) {
+        this.zone = zone;
+        isDayFirst = new FileConvention<>(header, TimeParser::findDayFirst);
+    }
+
+    /** Returns epoch milliseconds. A local time that occurs twice at a clock change is the earlier instant. */
+    long parse(String text) {
+        try {
+            return matchesTemplate(text, SECONDS_TEMPLATE) || matchesTemplate(text, MILLIS_TEMPLATE)
+                    ? parseCanonical(text)
+                    : parseGeneral(text);
+        } catch (DateTimeException | NumberFormatException exception) {
+            throw new InvalidInputException(EXPECTED_FORMAT + " (" + exception.getMessage() + ")", exception);
+        }
+    }
+
+    LocalDate toDate(long millis) {
+        return LocalDate.ofInstant(Instant.ofEpochMilli(millis), zone);
+    }
+
+    /** The fast path: a full-scale orders.csv has 60 million times in this form. */
+    private static long parseCanonical(String text) {
+        LocalDate date = LocalDate.of(parseDigits(text, 0, 4), parseDigits(text, 5, 7), parseDigits(text, 8, 10));
+        LocalTime time = LocalTime.of(parseDigits(text, 11, 13), parseDigits(text, 14, 16), parseDigits(text, 17, 19));
+        return date.toEpochSecond(time, ZoneOffset.UTC) * 1000 + parseDigits(text, 20, text.length() - 1);
+    }
+
+    private long parseGeneral(String text) {
+        Matcher match = FORMAT.matcher(text);
+        if (!match.matches()) {
+            throw new InvalidInputException(EXPECTED_FORMAT);
+        }
+        String offset = match.group("offset");
+        ZoneId timeZone = offset == null ? zone : ZoneId.of(offset.toUpperCase(Locale.ROOT));
+        return ZonedDateTime.of(parseDate(match), parseTimeOfDay(match), timeZone)
+                .toInstant()
+                .toEpochMilli();
+    }
+
+    private LocalDate parseDate(Matcher match) {
+        String first = match.group("first");
+        String second = match.group("second");
+        String third = match.group("third");
+        if (first.length() == 4 && isNumeric(first)) {
+            return LocalDate.of(Integer.parseInt(first), parseMonth(second), Integer.parseInt(third));
+        }
+        if (third.length() != 4) {
+            throw new InvalidInputException("the date is ambiguous without a four-digit year; " + EXPECTED_FORMAT);
+        }
+        boolean startsWithDay = isNumeric(first)
+                && (!isNumeric(second)
+                        || first.equals(second)
+                        || match.group("separator").equals(".")
+                        || isDayFirst.resolve("the date is ambiguous, because the file does not show whether the day"
+                                + " or the month is first; " + EXPECTED_FORMAT));
+        return LocalDate.of(
+                Integer.parseInt(third),
+                parseMonth(startsWithDay ? second : first),
+                Integer.parseInt(startsWithDay ? first : second));
+    }
+
+    private static LocalTime parseTimeOfDay(Matcher match) {
+        int hour = parseGroup(match, "hour");
+        String half = match.group("half");
+        if (half != null) {
+            if (hour > 12) {
+                throw new DateTimeException("hour " + hour + " with " + half);
+            }
+            hour = hour % 12 + (half.equalsIgnoreCase("pm") ? 12 : 0);
+        }
+        String nanos = Objects.requireNonNullElse(match.group("fraction"), "") + "000000000";
+        return LocalTime.of(hour, parseGroup(match, "minute"), parseGroup(match, "seconds"), parseDigits(nanos, 0, 9));
+    }
+
+    private static Month parseMonth(String text) {
+        if (isNumeric(text)) {
+            return Month.of(Integer.parseInt(text));
+        }
+        return Arrays.stream(Month.values())
+                .filter(month -> month.name().startsWith(text.toUpperCase(Locale.ROOT)))
+                .findFirst()
+                .orElseThrow(() -> new DateTimeException("unknown month " + text));
+    }
+
+    private static Optional<Boolean> findDayFirst(String text) {
+        Matcher match = FORMAT.matcher(text);
+        if (!match.matches() || match.group("first").length() > 2 || !isNumeric(match.group("second"))) {
+            return Optional.empty();
+        }
+        boolean firstIsDay = parseGroup(match, "first") > 12;
+        boolean secondIsDay = parseGroup(match, "second") > 12;
+        return firstIsDay == secondIsDay ? Optional.empty() : Optional.of(firstIsDay);
+    }
+
+    private static boolean matchesTemplate(String text, String template) {
+        if (text.length() != template.length()) {
+            return false;
+        }
+        for (int index = 0; index < text.length(); index++) {
+            char actual = text.charAt(index);
+            char expected = template.charAt(index);
+            if (expected == '0' ? actual < '0' || actual > '9' : actual != expected) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isNumeric(String dateField) {
+        return Character.isDigit(dateField.charAt(0));
+    }
+
+    private static int parseGroup(Matcher match, String name) {
+        return Integer.parseInt(Objects.requireNonNullElse(match.group(name), "0"));
+    }
+
+    private static int parseDigits(String text, int start, int end) {
+        int value = 0;
+        for (int index = start; index < end; index++) {
+            value = value * 10 + text.charAt(index) - '0';
+        }
+        return value;
+    }
+}
