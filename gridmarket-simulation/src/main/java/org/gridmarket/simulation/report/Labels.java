@@ -1,0 +1,35 @@
+package org.gridmarket.simulation.report;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.network.NodeKind;
+
+/** Formats names and quantities for the report. */
+final class Labels {
+    private Labels() {}
+
+    /** Converts a name such as {@code hot_water} to {@code Hot water}. */
+    static String formatName(String name) {
+        return name.substring(0, 1).toUpperCase(Locale.ROOT)
+                + name.substring(1).toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    static String formatKind(NodeKind kind) {
+        return kind == NodeKind.GSP ? "Supply point" : formatName(kind.name());
+    }
+
+    static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    static String formatEnergy(long energyWh) {
+        return Math.abs(energyWh) < 10_000_000
+                ? String.format(Locale.ROOT, "%,.1f kWh", Units.toKilo(energyWh))
+                : String.format(Locale.ROOT, "%,.1f MWh", BigDecimal.valueOf(energyWh, 6));
+    }
+
+    static String formatMoney(long amount) {
+        return String.format(Locale.ROOT, "%,.2f GBP", Units.toPounds(amount));
+    }
+}

@@ -1,0 +1,91 @@
+package org.gridmarket.simulation.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.gridmarket.simulation.statistics.SummaryFormat.formatPercent;
+import static org.gridmarket.simulation.statistics.SummaryFormat.formatPrice;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.simulation.statistics.RunStatistics;
+import org.gridmarket.simulation.statistics.Summary;
+import org.jspecify.annotations.Nullable;
+
+/** Writes {@code report.html}. */
+public final class Report {
+    public static final String FILE_NAME = "report.html";
+
+    private static final String HEAD = """
+            <!doctype html>
+            <html lang="en">
+            <meta charset="utf-8">
+            <meta name="viewport" content="width=device-width, initial-scale=1">
+            <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+            """;
+
+    private Report() {}
+
+    /** Writes the report of {@code market}, compared with {@code firstCome} unless that is null. */
+    public static void writeReport(Path file, String title, RunStatistics market, @Nullable RunStatistics firstCome)
+            throws IOException {
+        Summary summary = market.computeSummary();
+        List<Allocation> allocations = new ArrayList<>(List.of(new Allocation("Market", "market", market, summary)));
+        if (firstCome != null) {
+            allocations.add(new Allocation("First come", "first-come", firstCome, firstCome.computeSummary()));
+        }
+        LoadingSection loading = new LoadingSection(allocations);
+        Html html = new Html();
+        writeHeader(html, title, summary, loading);
+        loading.writeTo(html);
+        new ServiceSection(allocations).writeTo(html);
+        new MoneySection(allocations).writeTo(html);
+        writeParameters(html, summary);
+        String styleSheet = Resources.toString(Resources.getResource(Report.class, "report.css"), UTF_8);
+        Files.writeString(file, HEAD + "<style>\n" + styleSheet + "</style>\n" + html);
+    }
+
+    private static void writeHeader(Html html, String title, Summary summary, LoadingSection loading) {
+        html.addElement("title", title + " - gridmarket simulation");
+        html.addElement("h1", title);
+        html.addElement(
+                "p",
+                Labels.formatCount(summary.deviceCount()) + " devices sent "
+                        + Labels.formatCount(summary.commands().commandCount())
+                        + " commands to " + Labels.formatCount(summary.marketCount()) + " markets, from "
+                        + summary.start()
+                        + " to " + summary.end()
+                        + ". All times are UTC. Flows are linear, with no losses or voltage, and"
+                        + " settlement is on schedules.");
+        html.openElement("div", "class", "tiles");
+        writeTile(html, formatPercent(summary.servedPercent()), "of requested energy served");
+        writeTile(
+                html,
+                Labels.formatCount(loading.countOverloadedNodes()),
+                "nodes overloaded (" + Labels.formatCount(loading.countUnmanagedOverloadedNodes()) + " if unmanaged)");
+        writeTile(html, formatPrice(summary.money().supplyCostPerMwh()), "supply cost");
+        writeTile(html, formatPercent(summary.money().rentPercentOfCharges()), "of charges is congestion rent");
+        writeTile(html, Labels.formatEnergy(summary.curtailment().energyWh()), "curtailed");
+        html.closeElement("div");
+    }
+
+    private static void writeTile(Html html, String value, String caption) {
+        html.openElement("div", "class", "tile");
+        html.addElement("strong", value);
+        html.addElement("span", caption);
+        html.closeElement("div");
+    }
+
+    private static void writeParameters(Html html, Summary summary) {
+        html.openElement("details");
+        html.addElement("summary", "Market parameters");
+        html.addTable(
+                List.of("Parameter", "Value"),
+                summary.parameters().entrySet().stream()
+                        .map(entry -> List.of(entry.getKey(), entry.getValue().toString()))
+                        .toList());
+        html.closeElement("details");
+    }
+}

@@ -1,0 +1,101 @@
+package org.gridmarket.simulation.statistics;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.settlement.SettlementRow;
+
+/** Sums over events and settlement rows that need no knowledge of the order. Amounts are in 10^-8 pounds. */
+public final class EventTotals {
+    /** Net of releases and curtailment, like {@link #soldWh}. */
+    public final SlotSeries boughtWh;
+
+    public final SlotSeries soldWh;
+    public final SlotSeries curtailedWh;
+    public final SlotSeries charged;
+    public final SlotSeries paidToDevices;
+    public final SlotSeries paidToSupply;
+    public final SlotSeries rent;
+
+    final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
+    long commandCount;
+    long placedOrderCount;
+    long filledOnPlacementCount;
+    long curtailmentCount;
+    long filledWh;
+    long filledAtCommandWh;
+
+    EventTotals(SlotGrid grid) {
+        boughtWh = new SlotSeries(grid);
+        soldWh = new SlotSeries(grid);
+        curtailedWh = new SlotSeries(grid);
+        charged = new SlotSeries(grid);
+        paidToDevices = new SlotSeries(grid);
+        paidToSupply = new SlotSeries(grid);
+        rent = new SlotSeries(grid);
+    }
+
+    void add(DeviceEvent event) {
+        boolean isDecision = event.getCommand() != null;
+        commandCount += isDecision ? 1 : 0;
+        curtailmentCount += event.getType() == EventType.CURTAILED ? 1 : 0;
+        if (event.getType() == EventType.ACCEPTED) {
+            placedOrderCount++;
+            filledOnPlacementCount += event.getStatus() == OrderStatus.FILLED ? 1 : 0;
+        }
+        RefusalReason reason = event.getRefusalReason();
+        if (reason != null) {
+            refusalCounts.merge(reason, 1L, Long::sum);
+        }
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            addChange(
+                    event.getChangeKind(index),
+                    event.getChangeStartMillis(index),
+                    event.getChangeEnergyWh(index),
+                    isDecision);
+        }
+    }
+
+    private void addChange(FillKind kind, long startMillis, int importWh, boolean isDecision) {
+        boolean isPurchase = (kind == FillKind.FILL) == (importWh > 0);
+        if (isPurchase) {
+            boughtWh.add(startMillis, importWh);
+        } else {
+            soldWh.add(startMillis, -importWh);
+        }
+        if (kind == FillKind.FILL) {
+            filledWh += Math.abs(importWh);
+            filledAtCommandWh += isDecision ? Math.abs(importWh) : 0;
+        } else if (kind == FillKind.CURTAILMENT) {
+            curtailedWh.add(startMillis, Math.abs(importWh));
+        }
+    }
+
+    void add(SettlementRow row) {
+        charged.add(row.slotStartMillis(), row.money().charged());
+        paidToDevices.add(row.slotStartMillis(), row.money().paidToDevices());
+        paidToSupply.add(row.slotStartMillis(), row.money().paidToSupply());
+        rent.add(row.slotStartMillis(), row.money().rent());
+    }
+
+    void addAll(EventTotals other) {
+        boughtWh.addAll(other.boughtWh);
+        soldWh.addAll(other.soldWh);
+        curtailedWh.addAll(other.curtailedWh);
+        charged.addAll(other.charged);
+        paidToDevices.addAll(other.paidToDevices);
+        paidToSupply.addAll(other.paidToSupply);
+        rent.addAll(other.rent);
+        other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));
+        commandCount += other.commandCount;
+        placedOrderCount += other.placedOrderCount;
+        filledOnPlacementCount += other.filledOnPlacementCount;
+        curtailmentCount += other.curtailmentCount;
+        filledWh += other.filledWh;
+        filledAtCommandWh += other.filledAtCommandWh;
+    }
+}

@@ -1,0 +1,73 @@
+package org.gridmarket.simulation.statistics;
+
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
+import org.jspecify.annotations.Nullable;
+
+/** What an accepted order requested and received. It is kept until the end of its deadline's day. */
+final class OrderRecord {
+    static final long DAY_MILLIS = 86_400_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final DeviceRecord device;
+    final String orderId;
+    final long placedMillis;
+
+    /** The terms of the last accepted revision. */
+    OrderTerms terms;
+
+    /** The earliest instant at which any revision allowed power. */
+    long startMillis = NEVER;
+
+    long cancelledMillis = NEVER;
+    long importWh;
+    long amount;
+
+    /** The same device's previous order. */
+    @Nullable
+    OrderRecord previous;
+
+    OrderRecord(DeviceRecord device, String orderId, long placedMillis, OrderTerms terms) {
+        this.device = device;
+        this.orderId = orderId;
+        this.placedMillis = placedMillis;
+        this.terms = terms;
+        revise(placedMillis, terms);
+    }
+
+    void revise(long timeMillis, OrderTerms newTerms) {
+        terms = newTerms;
+        if (startMillis >= timeMillis) {
+            startMillis = Math.max(timeMillis, newTerms.earliestStartMillis());
+        }
+    }
+
+    boolean isCancelled() {
+        return cancelledMillis != NEVER;
+    }
+
+    /** Returns the UTC epoch day in which the window ends. */
+    long getDay() {
+        return (terms.deadlineMillis() - 1) / DAY_MILLIS;
+    }
+
+    long getServedWh() {
+        return Math.min(terms.energyWh(), Math.abs(importWh));
+    }
+
+    /** Adds the import that the order causes with no market: full power from the start of its window. */
+    void addUnmanagedImport(SlotSeries importJoules, SlotGrid grid, long untilMillis) {
+        long ratingWatts = terms.side() == Side.BUY ? device.maxImportWatts : device.maxExportWatts;
+        long watts = Math.min(terms.maxPowerWatts(), ratingWatts);
+        long endMillis = Math.min(untilMillis, Math.min(terms.deadlineMillis(), cancelledMillis));
+        long remainingWh = terms.energyWh();
+        for (long fromMillis = startMillis; fromMillis < endMillis && remainingWh > 0; ) {
+            long toMillis = Math.min(endMillis, grid.getSlotStartMillis(grid.getSlotIndex(fromMillis) + 1));
+            long energyWh = Math.min(remainingWh, Units.computeEnergyWh(watts, (toMillis - fromMillis) / 1000));
+            importJoules.add(fromMillis, terms.side().getDirection().getSign() * energyWh * Units.SECONDS_PER_HOUR);
+            remainingWh -= energyWh;
+            fromMillis = toMillis;
+        }
+    }
+}

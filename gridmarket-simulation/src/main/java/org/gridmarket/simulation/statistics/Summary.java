@@ -1,0 +1,65 @@
+package org.gridmarket.simulation.statistics;
+
+import java.math.BigDecimal;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of a run, as written to {@code summary.json} and defined in {@code docs/simulation.md}. A ratio with a
+ * zero divisor is null. Map keys are lower-case names or ISO dates.
+ */
+public record Summary(
+        int formatVersion,
+        String start,
+        String end,
+        int marketCount,
+        long deviceCount,
+        @Nullable BigDecimal servedPercent,
+        Service buy,
+        Service sell,
+        Map<String, Level> levels,
+        Accounts money,
+        Commands commands,
+        Curtailment curtailment,
+        Map<String, Long> parameters) {
+
+    /** The uncancelled orders of one side, at their last revision. */
+    public record Service(ServiceTally total, Map<String, ServiceTally> byLevel, Map<String, ServiceTally> byDay) {}
+
+    /** The buy orders of one service level. */
+    public record Level(
+            @Nullable BigDecimal meanPricePerMwh, Homes homes, Feeders feeders, Map<String, Arrivals> arrivals) {}
+
+    public record Homes(
+            long homeCount,
+            BigDecimal meanServedPercent,
+            BigDecimal firstPercentileServedPercent,
+            BigDecimal worstOnePercentServedPercent,
+            @Nullable BigDecimal worstOnePercentOfMeanPercent) {}
+
+    public record Feeders(
+            @Nullable BigDecimal smallestFifthServedPercent,
+            @Nullable BigDecimal largestFifthServedPercent) {}
+
+    public record Arrivals(
+            long ordersPerFifth,
+            @Nullable BigDecimal earliestFifthServedPercent,
+            @Nullable BigDecimal latestFifthServedPercent) {}
+
+    public record Accounts(
+            BigDecimal chargedGbp,
+            BigDecimal paidToDevicesGbp,
+            BigDecimal paidToSupplyGbp,
+            BigDecimal congestionRentGbp,
+            @Nullable BigDecimal supplyCostPerMwh,
+            @Nullable BigDecimal rentPercentOfCharges) {}
+
+    public record Commands(
+            long commandCount,
+            Map<String, Long> refusalCounts,
+            @Nullable BigDecimal energyFilledAtCommandPercent,
+            @Nullable BigDecimal ordersFilledOnPlacementPercent) {}
+
+    public record Curtailment(
+            long eventCount, long energyWh, @Nullable BigDecimal percentOfFilled) {}
+}

@@ -1,0 +1,120 @@
+package org.gridmarket.simulation.virtual;
+
+import static org.gridmarket.core.market.MarketShard.TICK_MILLIS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.CommandOutcome;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.scenario.OrderRow;
+import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.scenario.TimelineEntry;
+import org.gridmarket.scenario.result.FillSink;
+import org.gridmarket.simulation.statistics.ShardStatistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The markets of one supply point on a virtual clock, which serves as both market time and monotonic time. Ticks fall
+ * on multiples of {@link MarketShard#TICK_MILLIS}. An idle tick is skipped unless it is the last before an input.
+ */
+final class VirtualShard {
+    private static final long TERM = 1;
+
+    private final ShardStatistics statistics;
+    private final @Nullable ShardAudit audit;
+    private final ShardRecorder recorder;
+    private final MarketShard markets;
+    private long nextTickMillis;
+    private volatile long timeMillis;
+
+    VirtualShard(
+            long startMillis, ShardStatistics statistics, @Nullable FillSink fills, @Nullable Violations violations) {
+        this.statistics = statistics;
+        audit = violations == null ? null : new ShardAudit(violations);
+        recorder = new ShardRecorder(statistics, fills, audit);
+        markets = new MarketShard(recorder);
+        nextTickMillis = floorToTick(startMillis);
+        setTime(nextTickMillis);
+    }
+
+    /** Returns the virtual time. Unlike the other methods, it may be called at any time from any thread. */
+    long getTimeMillis() {
+        return timeMillis;
+    }
+
+    void applyOperation(Operation operation) {
+        markets.apply(operation);
+        statistics.addOperation(operation);
+        if (audit != null) {
+            audit.addOperation(operation);
+        }
+    }
+
+    /** Applies {@code entry} at its time, or now if that has passed. */
+    void applyEntry(TimelineEntry entry, Consumer<String> skippedRows) {
+        advanceTo(entry.timeMillis());
+        if (entry instanceof OrderRow row) {
+            executeCommand(row.toCommand(statistics.getDevice(row.deviceId()).takeSequence()));
+        } else if (entry instanceof TimedOperation timed) {
+            try {
+                applyOperation(timed.operation());
+            } catch (InvalidInputException exception) {
+                skippedRows.accept("market '" + timed.operation().marketId() + "': " + exception.getMessage());
+            }
+        }
+    }
+
+    void advanceTo(long targetMillis) {
+        long lastTickMillis = floorToTick(targetMillis);
+        while (nextTickMillis <= lastTickMillis) {
+            long dueMillis = Math.min(lastTickMillis, markets.getIdleUntilMillis());
+            runTick(Math.max(nextTickMillis, floorToTick(dueMillis + TICK_MILLIS - 1)));
+        }
+        if (targetMillis > timeMillis) {
+            setTime(targetMillis);
+        }
+    }
+
+    /** Ends the run, and returns the settlement if the run writes result files. */
+    List<SettlementRow> finish() {
+        if (audit != null) {
+            audit.finish();
+        }
+        return recorder.getSettlement();
+    }
+
+    private void executeCommand(Command command) {
+        CommandOutcome outcome = markets.execute(command);
+        if (!(outcome instanceof CommandOutcome.Decided)) {
+            throw new IllegalStateException(command + " was not decided: " + outcome);
+        }
+        if (audit != null) {
+            audit.checkCommit();
+        }
+    }
+
+    private void runTick(long tickMillis) {
+        setTime(tickMillis);
+        markets.tick();
+        statistics.advanceTo(tickMillis);
+        nextTickMillis = tickMillis + TICK_MILLIS;
+        if (audit != null) {
+            audit.checkCommit();
+            audit.markEffectiveLimits(markets.getQueries());
+        }
+    }
+
+    private void setTime(long millis) {
+        timeMillis = millis;
+        markets.advanceClock(TERM, millis, millis);
+    }
+
+    private static long floorToTick(long millis) {
+        return millis - millis % TICK_MILLIS;
+    }
+}
