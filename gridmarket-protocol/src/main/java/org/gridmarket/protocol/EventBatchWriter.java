@@ -1,0 +1,35 @@
+package org.gridmarket.protocol;
+
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.OrderProto;
+
+/** Builds an {@link EventBatch} from events that are already encoded. It is reusable and not thread-safe. */
+public final class EventBatchWriter {
+    private final WireWriter writer = new WireWriter();
+    private EventBatch.Builder batch = EventBatch.newBuilder();
+    private long previousPosition;
+
+    /** Appends the event in the given byte range, which lies at {@code position} in the history. */
+    public void add(long position, byte[] bytes, int offset, int length) {
+        writer.writeBytesField(OrderProto.DeviceEventList.EVENTS_FIELD_NUMBER, bytes, offset, length);
+        batch.addPositionDeltas(position - previousPosition);
+        previousPosition = position;
+    }
+
+    public int getEventCount() {
+        return batch.getPositionDeltasCount();
+    }
+
+    public int getByteCount() {
+        return writer.getLength();
+    }
+
+    /** Returns the events added so far, to which the caller may add a watermark, and starts an empty batch. */
+    public EventBatch.Builder finish() {
+        EventBatch.Builder finished = batch.setEvents(writer.toByteString());
+        batch = EventBatch.newBuilder();
+        writer.clear();
+        previousPosition = 0;
+        return finished;
+    }
+}

@@ -1,0 +1,119 @@
+package org.gridmarket.protocol;
+
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.protocol.v1.OperationProto;
+
+/** Converts operations. */
+public final class OperationCodec {
+    private OperationCodec() {}
+
+    public static OperationProto.Operation encode(Operation operation) {
+        OperationProto.Operation.Builder message = OperationProto.Operation.newBuilder();
+        if (operation instanceof Operation.OnMarket onMarket) {
+            message.setMarketId(onMarket.marketId());
+        }
+        if (operation instanceof Operation.Configure configure) {
+            message.setConfigure(NetworkCodec.encode(configure.parameters()));
+        } else if (operation instanceof Operation.AddMarket add) {
+            message.getAddMarketBuilder()
+                    .setNode(NetworkCodec.encode(add.node()))
+                    .addAllAncestorIds(add.ancestorIds())
+                    .addAllChildIds(add.childIds());
+        } else if (operation instanceof Operation.OpenMarket) {
+            message.setOpenMarket(OperationProto.OpenMarket.getDefaultInstance());
+        } else if (operation instanceof Operation.AddChild add) {
+            message.getAddChildBuilder().setChildId(add.childId());
+        } else if (operation instanceof Operation.EnrolDevices enrol) {
+            message.getEnrolDevicesBuilder().addAllDevices(Lists.map(enrol.devices(), NetworkCodec::encode));
+        } else if (operation instanceof Operation.RemoveDevices remove) {
+            message.getRemoveDevicesBuilder().addAllDeviceIds(remove.deviceIds());
+        } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
+            message.getSetBaseLoadBuilder().addAllLoads(Lists.map(baseLoad.loads(), OperationCodec::encodeBaseLoad));
+        } else if (operation instanceof Operation.PublishSupply supply) {
+            message.getPublishSupplyBuilder().addAllSlots(Lists.map(supply.slots(), OperationCodec::encodeSupply));
+        } else if (operation instanceof Operation.SetLimit limit) {
+            message.getSetLimitBuilder()
+                    .setStartMillis(limit.startMillis())
+                    .setEndMillis(limit.endMillis())
+                    .setImportLimitWatts(limit.importLimitWatts())
+                    .setExportLimitWatts(limit.exportLimitWatts());
+        } else if (operation instanceof Operation.SetMargin margin) {
+            message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
+        } else {
+            throw new IllegalArgumentException("the schema has no message for " + operation.getClass());
+        }
+        return message.build();
+    }
+
+    public static Operation decode(OperationProto.Operation message) {
+        String marketId = message.getMarketId();
+        return switch (message.getKindCase()) {
+            case CONFIGURE -> new Operation.Configure(NetworkCodec.decode(message.getConfigure()));
+            case ADD_MARKET -> decodeAddMarket(message.getAddMarket());
+            case OPEN_MARKET -> new Operation.OpenMarket(marketId);
+            case ADD_CHILD ->
+                new Operation.AddChild(marketId, message.getAddChild().getChildId());
+            case ENROL_DEVICES ->
+                new Operation.EnrolDevices(
+                        marketId, Lists.map(message.getEnrolDevices().getDevicesList(), NetworkCodec::decode));
+            case REMOVE_DEVICES ->
+                new Operation.RemoveDevices(marketId, message.getRemoveDevices().getDeviceIdsList());
+            case SET_BASE_LOAD ->
+                new Operation.SetBaseLoad(
+                        marketId, Lists.map(message.getSetBaseLoad().getLoadsList(), OperationCodec::decodeBaseLoad));
+            case PUBLISH_SUPPLY ->
+                new Operation.PublishSupply(
+                        marketId, Lists.map(message.getPublishSupply().getSlotsList(), OperationCodec::decodeSupply));
+            case SET_LIMIT -> decodeSetLimit(marketId, message.getSetLimit());
+            case SET_MARGIN ->
+                new Operation.SetMargin(marketId, message.getSetMargin().getMarginWatts());
+            case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
+        };
+    }
+
+    private static Operation decodeAddMarket(OperationProto.AddMarket add) {
+        return new Operation.AddMarket(
+                NetworkCodec.decode(add.getNode()), add.getAncestorIdsList(), add.getChildIdsList());
+    }
+
+    private static Operation decodeSetLimit(String marketId, OperationProto.SetLimit limit) {
+        return new Operation.SetLimit(
+                marketId,
+                limit.getStartMillis(),
+                limit.getEndMillis(),
+                limit.getImportLimitWatts(),
+                limit.getExportLimitWatts());
+    }
+
+    private static OperationProto.BaseLoad encodeBaseLoad(BaseLoad load) {
+        return OperationProto.BaseLoad.newBuilder()
+                .setStartMillis(load.startMillis())
+                .setWatts(load.watts())
+                .build();
+    }
+
+    private static BaseLoad decodeBaseLoad(OperationProto.BaseLoad load) {
+        return new BaseLoad(load.getStartMillis(), load.getWatts());
+    }
+
+    private static OperationProto.SlotSupply encodeSupply(SlotSupply slot) {
+        OperationProto.SlotSupply.Builder message =
+                OperationProto.SlotSupply.newBuilder().setStartMillis(slot.startMillis());
+        for (Tranche tranche : slot.tranches()) {
+            message.addTranchesBuilder().setPrice(tranche.price()).setQuantityWatts(tranche.quantityWatts());
+        }
+        return message.build();
+    }
+
+    private static SlotSupply decodeSupply(OperationProto.SlotSupply slot) {
+        return new SlotSupply(
+                slot.getStartMillis(),
+                Lists.map(
+                        slot.getTranchesList(),
+                        tranche -> new Tranche(tranche.getPrice(), tranche.getQuantityWatts())));
+    }
+}
