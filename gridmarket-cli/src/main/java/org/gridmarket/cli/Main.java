@@ -13,6 +13,8 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             CommandLine.HelpCommand.class,
+            GenerateCommand.class,
+            ValidateCommand.class,
             SimulateCommand.class,
         })
 public final class Main {

@@ -1,0 +1,35 @@
+package org.gridmarket.scenario;
+
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.ProblemHandler;
+
+/** Finds all problems of a scenario directory, where {@link Scenario#open} stops at the first. */
+public final class ScenarioValidator {
+    private ScenarioValidator() {}
+
+    /**
+     * Reads every row of every file.
+     *
+     * @param errors receives each problem that prevents a run; at most one per row and rule
+     * @param warnings receives each order row that a run would skip, because no market can accept it
+     */
+    public static void validateDirectory(Path directory, Consumer<String> errors, Consumer<String> warnings) {
+        ProblemHandler problems = problem -> errors.accept(String.valueOf(problem.getMessage()));
+        ScenarioDirectory scenario = new ScenarioDirectory(directory, problems);
+        if (scenario.getTimedOperations().stream()
+                .noneMatch(entry -> entry.operation() instanceof Operation.PublishSupply)) {
+            warnings.accept(directory.resolve(SupplyFile.NAME) + ": no supply is published, so no slot opens");
+        }
+        Set<String> deviceIds = DevicesFile.readIds(directory);
+        CsvTable.readOptional(directory.resolve(OrdersFile.NAME), OrdersFile.COLUMNS, problems, row -> {
+            OrderRow order = OrdersFile.parseRow(row, warnings);
+            if (order != null && !deviceIds.contains(order.deviceId())) {
+                warnings.accept(row.describeField("device_id") + ": the device is not in " + DevicesFile.NAME);
+            }
+        });
+    }
+}

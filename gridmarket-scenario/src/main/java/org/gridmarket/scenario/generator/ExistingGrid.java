@@ -1,0 +1,119 @@
+package org.gridmarket.scenario.generator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.scenario.Scenario;
+
+/** The grid of another scenario. If that has no devices, they are generated in proportion to its feeders' sizes. */
+final class ExistingGrid implements Grid {
+    private static final double PEAK_WATTS_PER_DEVICE = 2_000;
+
+    private final Scenario source;
+    private final ScenarioCalendar calendar;
+    private final Map<String, List<Device>> devicesByFeeder = new HashMap<>();
+
+    ExistingGrid(GeneratorOptions options, ScenarioCalendar calendar, Scenario source) {
+        this.source = source;
+        this.calendar = calendar;
+        source.forEachDevice(device -> devicesByFeeder
+                .computeIfAbsent(device.feederId(), id -> new ArrayList<>())
+                .add(device));
+        if (devicesByFeeder.isEmpty()) {
+            List<NetworkNode> feeders = findFeeders(source);
+            int[] deviceCounts = Apportionment.divideCount(options.getDeviceCount(), 0, computeFeederWatts(source));
+            for (int index = 0; index < feeders.size(); index++) {
+                String feederId = feeders.get(index).id();
+                devicesByFeeder.put(
+                        feederId,
+                        DeviceGenerator.generateDevices(options, feederId, "f" + (index + 1), deviceCounts[index]));
+            }
+        }
+    }
+
+    static double computeDefaultScale(Scenario source) {
+        double deviceCount = Arrays.stream(computeFeederWatts(source)).sum() / PEAK_WATTS_PER_DEVICE;
+        return Math.max(
+                GeneratorOptions.MIN_SCALE,
+                Math.min(GeneratorOptions.MAX_SCALE, deviceCount / GeneratorOptions.FULL_SCALE_DEVICE_COUNT));
+    }
+
+    @Override
+    public Network getNetwork() {
+        return source.getNetwork();
+    }
+
+    @Override
+    public MarketParameters getParameters() {
+        return source.getParameters();
+    }
+
+    @Override
+    public long getMarginWatts(String nodeId) {
+        return source.getMarginWatts(nodeId);
+    }
+
+    /** A half hour that the source does not list gets the source's last load for the same local time of day. */
+    @Override
+    public List<BaseLoad> getBaseLoad(String nodeId) {
+        Map<Long, Long> wattsByStart = new HashMap<>();
+        Map<Double, Long> wattsByHour = new HashMap<>();
+        for (BaseLoad load : source.getBaseLoad(nodeId)) {
+            wattsByStart.put(load.startMillis(), load.watts());
+            wattsByHour.put(ScenarioCalendar.toLocalHour(load.startMillis()), load.watts());
+        }
+        return wattsByStart.isEmpty()
+                ? List.of()
+                : calendar.getPeriodStarts()
+                        .mapToObj(millis -> new BaseLoad(
+                                millis,
+                                wattsByStart.getOrDefault(
+                                        millis, wattsByHour.getOrDefault(ScenarioCalendar.toLocalHour(millis), 0L))))
+                        .toList();
+    }
+
+    @Override
+    public int getDeviceCount(String nodeId) {
+        return getDevices(nodeId).size();
+    }
+
+    @Override
+    public List<Device> getDevices(String nodeId) {
+        return devicesByFeeder.getOrDefault(nodeId, List.of());
+    }
+
+    private static List<NetworkNode> findFeeders(Scenario source) {
+        return source.getNetwork().getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.FEEDER)
+                .toList();
+    }
+
+    /** Returns each feeder's peak base load or, in a network without any, its import limit. */
+    private static double[] computeFeederWatts(Scenario source) {
+        List<NetworkNode> feeders = findFeeders(source);
+        double[] peaks = feeders.stream()
+                .mapToLong(feeder -> source.getBaseLoad(feeder.id()).stream()
+                        .mapToLong(BaseLoad::watts)
+                        .reduce(0, Math::max))
+                .asDoubleStream()
+                .toArray();
+        double[] limits = feeders.stream()
+                .mapToLong(NetworkNode::importLimitWatts)
+                .asDoubleStream()
+                .toArray();
+        return Stream.of(peaks, limits)
+                .filter(watts -> Arrays.stream(watts).sum() > 0)
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException("network.csv has no feeder with an import limit above 0"));
+    }
+}

@@ -1,0 +1,2 @@
+/** Synthetic scenarios. Equal options give identical output on every JVM and with any number of threads. */
+package org.gridmarket.scenario.generator;
