@@ -1,0 +1,44 @@
+package org.gridmarket.client;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.UndecidedCommand;
+
+/** Decodes the outcomes of a batch. */
+final class BatchResults {
+    private BatchResults() {}
+
+    /** Returns one result per command, by merging {@code decisions} with the batch's undecided commands. */
+    static List<CommandResult> decode(BatchResult batch, List<DecodedEvent> decisions) {
+        List<CommandResult> results = new ArrayList<>(decisions.size() + batch.getUndecidedCount());
+        Iterator<DecodedEvent> remaining = decisions.iterator();
+        for (UndecidedCommand undecided : batch.getUndecidedList()) {
+            while (results.size() < undecided.getIndex()) {
+                results.add(new CommandResult.Decided(remaining.next(), false));
+            }
+            results.add(decodeUndecided(undecided));
+        }
+        remaining.forEachRemaining(decision -> results.add(new CommandResult.Decided(decision, false)));
+        return results;
+    }
+
+    private static CommandResult decodeUndecided(UndecidedCommand undecided) {
+        return switch (undecided.getKindCase()) {
+            case REPEATED_DECISION ->
+                new CommandResult.Decided(DecodedEvent.decode(undecided.getRepeatedDecision()), true);
+            case PAYLOAD_CONFLICT -> new CommandResult.PayloadConflict();
+            case EXPECTED_SEQUENCE -> new CommandResult.Gap(undecided.getExpectedSequence());
+            case UNKNOWN_DEVICE -> new CommandResult.UnknownDevice();
+            case MALFORMED -> new CommandResult.Malformed(undecided.getMalformed());
+            case FORBIDDEN ->
+                new CommandResult.Failed(new ClientException(
+                        ClientException.Kind.PERMISSION_DENIED, "the token may not command this device"));
+            case KIND_NOT_SET ->
+                new CommandResult.Failed(
+                        new ClientException(ClientException.Kind.INTERNAL, "the node sent an unknown kind of outcome"));
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package org.gridmarket.client;
+
+import io.grpc.Status;
+import java.util.Objects;
+
+/** The failure of a call, after any retries. Bad input is reported as {@link org.gridmarket.core.InvalidInputException} instead. */
+public final class ClientException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private static final int DEFAULT_RETRY_AFTER_MILLIS = 1000;
+
+    /** The cause of a failure. */
+    public enum Kind {
+        UNAUTHENTICATED,
+        PERMISSION_DENIED,
+        /** The market, device or order is unknown, or the events are no longer retained. */
+        NOT_FOUND,
+        /** The node or the client is at capacity. Retry after {@link ClientException#getRetryAfterMillis}. */
+        OVERLOADED,
+        /** No leader answered in time, or the client was closed. The request may or may not have executed. */
+        UNAVAILABLE,
+        INTERNAL
+    }
+
+    private final Kind kind;
+    private final int retryAfterMillis;
+
+    ClientException(Kind kind, String message) {
+        this(kind, message, DEFAULT_RETRY_AFTER_MILLIS);
+    }
+
+    ClientException(Kind kind, String message, int retryAfterMillis) {
+        super(message);
+        this.kind = kind;
+        this.retryAfterMillis = retryAfterMillis;
+    }
+
+    static ClientException of(Status status) {
+        Kind kind = switch (status.getCode()) {
+            case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
+            case PERMISSION_DENIED -> Kind.PERMISSION_DENIED;
+            case NOT_FOUND, OUT_OF_RANGE -> Kind.NOT_FOUND;
+            case RESOURCE_EXHAUSTED -> Kind.OVERLOADED;
+            default -> isUnavailable(status) ? Kind.UNAVAILABLE : Kind.INTERNAL;
+        };
+        return new ClientException(kind, describe(status));
+    }
+
+    static ClientException createClosed() {
+        return new ClientException(Kind.UNAVAILABLE, "the client is closed");
+    }
+
+    /** Returns whether another attempt, perhaps at another node, may succeed. */
+    static boolean isUnavailable(Status status) {
+        return switch (status.getCode()) {
+            case OK, UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, ABORTED -> true;
+            // A status with a cause comes from the local transport, not from the server.
+            case UNKNOWN, INTERNAL -> status.getCause() != null;
+            default -> false;
+        };
+    }
+
+    static String describe(Status status) {
+        String description = Objects.requireNonNullElse(
+                status.getDescription(), status.getCode().name());
+        return status.getCause() == null
+                ? description
+                : description + ": " + status.getCause().getMessage();
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+
+    public int getRetryAfterMillis() {
+        return retryAfterMillis;
+    }
+}

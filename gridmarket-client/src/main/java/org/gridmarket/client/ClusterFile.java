@@ -1,0 +1,113 @@
+package org.gridmarket.client;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import org.gridmarket.core.InvalidInputException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code cluster.json}: how to reach a cluster, and how to restart its local nodes.
+ *
+ * @param caCertificate the PEM text of the certificate that signed the nodes' certificates; null for plain connections
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record ClusterFile(String operatorToken, @Nullable String caCertificate, List<Node> nodes) {
+    public static final String FILE_NAME = "cluster.json";
+
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    /**
+     * One node. Only a node on this machine has a {@code pid}, a {@code dataDirectory} and a {@code command}.
+     *
+     * @param grpcAddress host:port
+     * @param command the argv that starts the node again
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    public record Node(
+            String id,
+            @Nullable Long pid,
+            String httpUrl,
+            String grpcAddress,
+            @Nullable String dataDirectory,
+            List<String> command) {
+        public Node {
+            checkPresent("id", id);
+            checkPresent("httpUrl", httpUrl);
+            checkPresent("grpcAddress", grpcAddress);
+            command = List.copyOf(Objects.requireNonNullElse(command, List.of()));
+        }
+
+        public Node withPid(@Nullable Long newPid) {
+            return new Node(id, newPid, httpUrl, grpcAddress, dataDirectory, command);
+        }
+    }
+
+    public ClusterFile {
+        checkPresent("operatorToken", operatorToken);
+        checkPresent("nodes", nodes);
+        nodes = List.copyOf(nodes);
+    }
+
+    /** Throws {@link InvalidInputException} if the file is missing, unreadable or malformed. */
+    public static ClusterFile read(Path path) {
+        try {
+            ClusterFile file = MAPPER.readValue(Files.readAllBytes(path), ClusterFile.class);
+            if (file == null) {
+                throw new InvalidInputException(path + ": expected a JSON object, found null");
+            }
+            return file;
+        } catch (NoSuchFileException exception) {
+            throw new InvalidInputException(path + ": the file does not exist", exception);
+        } catch (JsonProcessingException exception) {
+            String line = exception.getLocation() == null
+                    ? ""
+                    : ", line " + exception.getLocation().getLineNr();
+            String problem = exception.getCause() instanceof InvalidInputException cause
+                    ? cause.getMessage()
+                    : exception.getOriginalMessage();
+            throw new InvalidInputException(path + line + ": " + problem, exception);
+        } catch (IOException exception) {
+            throw new InvalidInputException(path + ": cannot read the file: " + exception, exception);
+        }
+    }
+
+    /** Atomically replaces {@code path} with a file that only its owner can read. */
+    public void write(Path path) {
+        try {
+            // On POSIX file systems, a temporary file is created with mode 600.
+            Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), FILE_NAME, ".tmp");
+            Files.writeString(
+                    temporary,
+                    MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n",
+                    StandardOpenOption.SYNC);
+            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + path, exception);
+        }
+    }
+
+    /** Omits the token. */
+    @Override
+    public String toString() {
+        return "ClusterFile" + nodes;
+    }
+
+    private static void checkPresent(String field, @Nullable Object value) {
+        if (value == null) {
+            throw new InvalidInputException("field '" + field + "' is missing");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package org.gridmarket.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * One shard's unanswered commands, as batches in submission order. It is not thread-safe.
+ *
+ * <p>Retries keep that order, which keeps each device's sequences in order without per-device state: once a batch is
+ * rejected, nothing is sent until every batch in flight has been answered, and then the rejected ones go first.
+ */
+final class CommandQueue {
+    static final int MAX_BATCH_COMMANDS = 1024;
+    static final int MAX_BATCHES_IN_FLIGHT = 32;
+
+    /** Commands that travel together. */
+    static final class Batch {
+        final List<PendingCommand> commands = new ArrayList<>();
+
+        /** The number of leading commands that timed out in flight. They stay, because outcomes go by index. */
+        int expiredCount;
+
+        long id;
+        private boolean rejected;
+
+        List<PendingCommand> getUnexpired() {
+            return commands.subList(expiredCount, commands.size());
+        }
+
+        /** Drops the expired commands, and returns whether none is left. */
+        private boolean dropExpired() {
+            commands.subList(0, expiredCount).clear();
+            expiredCount = 0;
+            return commands.isEmpty();
+        }
+    }
+
+    private final Deque<Batch> unsent = new ArrayDeque<>();
+    private final Deque<Batch> sent = new ArrayDeque<>();
+    private int rejectedCount;
+    private long lastBatchId;
+
+    /** Adds a command, and returns whether it started or filled a batch. */
+    boolean add(PendingCommand command) {
+        Batch batch = unsent.peekLast();
+        if (batch == null || batch.commands.size() == MAX_BATCH_COMMANDS) {
+            batch = new Batch();
+            unsent.addLast(batch);
+        }
+        batch.commands.add(command);
+        return batch.commands.size() == 1 || batch.commands.size() == MAX_BATCH_COMMANDS;
+    }
+
+    boolean isEmpty() {
+        return unsent.isEmpty() && sent.isEmpty();
+    }
+
+    boolean hasBatchInFlight() {
+        return !sent.isEmpty();
+    }
+
+    boolean canSend() {
+        return !unsent.isEmpty() && rejectedCount == 0 && sent.size() < MAX_BATCHES_IN_FLIGHT;
+    }
+
+    /** Returns whether the next batch can grow no further. */
+    boolean isNextBatchComplete() {
+        return unsent.size() > 1
+                || (!unsent.isEmpty() && unsent.getFirst().commands.size() == MAX_BATCH_COMMANDS);
+    }
+
+    /** Marks the next batch as in flight, and returns it. */
+    Batch takeNext() {
+        Batch batch = unsent.removeFirst();
+        batch.id = ++lastBatchId;
+        sent.addLast(batch);
+        return batch;
+    }
+
+    Batch getInFlight(long batchId) {
+        for (Batch batch : sent) {
+            if (batch.id == batchId && !batch.rejected) {
+                return batch;
+            }
+        }
+        throw new IllegalStateException("the node answered batch " + batchId + ", which is not in flight");
+    }
+
+    /** Returns whether a rejected batch precedes {@code batch}, in which case a sequence gap in it is expected. */
+    boolean followsRejection(Batch batch) {
+        return rejectedCount > 0 && sent.stream().anyMatch(other -> other.rejected && other.id < batch.id);
+    }
+
+    /** Ends the flight of {@code batch}. {@code retries}, a subset of its commands, will be sent again in their turn. */
+    void finish(Batch batch, List<PendingCommand> retries) {
+        if (retries.isEmpty()) {
+            sent.remove(batch);
+        } else {
+            List<PendingCommand> kept = List.copyOf(retries);
+            batch.commands.clear();
+            batch.commands.addAll(kept);
+            batch.expiredCount = 0;
+            batch.rejected = true;
+            rejectedCount++;
+        }
+        if (rejectedCount == sent.size()) {
+            rewind();
+        }
+    }
+
+    /** Marks every batch as unsent. */
+    void rewind() {
+        while (!sent.isEmpty()) {
+            Batch batch = sent.removeLast();
+            batch.rejected = false;
+            if (!batch.dropExpired()) {
+                unsent.addFirst(batch);
+            }
+        }
+        rejectedCount = 0;
+    }
+
+    /** Gives up on the oldest commands, as far as their deadlines have passed, and returns them. */
+    List<PendingCommand> expire(long nowNanos) {
+        List<PendingCommand> expired = new ArrayList<>();
+        markExpired(sent, nowNanos, expired);
+        markExpired(unsent, nowNanos, expired);
+        while (!unsent.isEmpty() && unsent.getFirst().dropExpired()) {
+            unsent.removeFirst();
+        }
+        return expired;
+    }
+
+    List<PendingCommand> removeAll() {
+        rewind();
+        List<PendingCommand> commands = new ArrayList<>();
+        unsent.forEach(batch -> commands.addAll(batch.commands));
+        unsent.clear();
+        return commands;
+    }
+
+    private static void markExpired(Deque<Batch> batches, long nowNanos, List<PendingCommand> expired) {
+        for (Batch batch : batches) {
+            for (PendingCommand command : batch.getUnexpired()) {
+                if (command.deadlineNanos() - nowNanos > 0) {
+                    return;
+                }
+                expired.add(command);
+                batch.expiredCount++;
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package org.gridmarket.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.protocol.v1.LocateDevicesRequest;
+import org.gridmarket.protocol.v1.LocatedDevice;
+import org.gridmarket.protocol.v1.TradingServiceGrpc;
+import org.jspecify.annotations.Nullable;
+
+/** Finds devices' feeders and next sequences. It batches concurrent lookups and caches the feeders. */
+final class DeviceLocator {
+    private static final int MAX_CACHED_DEVICES = 100_000;
+    private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private record Destination(String token, int shardId) {}
+
+    private record Lookup(
+            List<String> deviceIds,
+            CompletableFuture<Void> sendSignal,
+            CompletableFuture<Map<String, LocatedDevice>> result) {}
+
+    private final Routing routing;
+    private final Map<Destination, Lookup> openLookups = new HashMap<>();
+
+    /** In access order, so that the first entry is the least recently used. */
+    private final Map<String, String> feederIdsByDeviceId = new LinkedHashMap<>(16, 0.75f, true);
+
+    DeviceLocator(Routing routing) {
+        this.routing = routing;
+    }
+
+    CompletableFuture<String> findFeederId(String token, String deviceId) {
+        String feederId = findCachedFeederId(deviceId);
+        return feederId != null
+                ? CompletableFuture.completedFuture(feederId)
+                : locate(token, deviceId, null).thenApply(LocatedDevice::getFeederId);
+    }
+
+    /** Asks the shard of {@code feederId}, or every shard if the feeder is not known. Fails with {@code NOT_FOUND}. */
+    CompletableFuture<LocatedDevice> locate(String token, String deviceId, @Nullable String feederId) {
+        String knownFeederId = feederId != null ? feederId : findCachedFeederId(deviceId);
+        if (knownFeederId != null) {
+            return routing.callMarketShard(
+                    token, knownFeederId, shardId -> askShards(token, deviceId, Set.of(shardId)));
+        }
+        return routing.callWithTable(
+                        token,
+                        table -> askShards(token, deviceId, table.shards().keySet()))
+                .thenApply(this::cacheFeederId);
+    }
+
+    /** Completes as soon as one shard has the device, so that a shard without a leader delays only its own devices. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The returned future receives the failure.
+    private CompletableFuture<LocatedDevice> askShards(String token, String deviceId, Set<Integer> shardIds) {
+        CompletableFuture<LocatedDevice> located = new CompletableFuture<>();
+        Futures.gather(
+                        shardIds,
+                        shardId -> addToLookup(new Destination(token, shardId), deviceId)
+                                .thenApply(devices ->
+                                        devices.containsKey(deviceId) && located.complete(devices.get(deviceId))))
+                .whenComplete((answers, failure) -> {
+                    if (!located.isDone()) {
+                        located.completeExceptionally(
+                                failure != null
+                                        ? failure
+                                        : new ClientException(
+                                                ClientException.Kind.NOT_FOUND,
+                                                "device '" + deviceId + "' is unknown"));
+                    }
+                });
+        return located;
+    }
+
+    private synchronized CompletableFuture<Map<String, LocatedDevice>> addToLookup(
+            Destination destination, String deviceId) {
+        Lookup lookup = openLookups.computeIfAbsent(destination, this::openLookup);
+        lookup.deviceIds().add(deviceId);
+        if (lookup.deviceIds().size() == WireLimits.MAX_LOCATED_DEVICES) {
+            openLookups.remove(destination);
+        }
+        return lookup.result();
+    }
+
+    private Lookup openLookup(Destination destination) {
+        List<String> deviceIds = new ArrayList<>();
+        CompletableFuture<Void> sendSignal = new CompletableFuture<>();
+        Lookup lookup =
+                new Lookup(deviceIds, sendSignal, sendSignal.thenCompose(ready -> sendLookup(destination, deviceIds)));
+        routing.getConnections().schedule(() -> closeLookup(destination, lookup), BATCH_DELAY_NANOS);
+        return lookup;
+    }
+
+    private synchronized void closeLookup(Destination destination, Lookup lookup) {
+        openLookups.remove(destination, lookup);
+        routing.getConnections().runCallback(() -> lookup.sendSignal().complete(null));
+    }
+
+    private CompletableFuture<Map<String, LocatedDevice>> sendLookup(Destination destination, List<String> deviceIds) {
+        LocateDevicesRequest request = LocateDevicesRequest.newBuilder()
+                .setShardId(destination.shardId())
+                .addAllDeviceIds(new LinkedHashSet<>(deviceIds))
+                .build();
+        return routing.callLeader(
+                        destination.shardId(),
+                        new UnaryRequest<>(destination.token(), TradingServiceGrpc.getLocateDevicesMethod(), request))
+                .thenApply(response -> response.getDevicesList().stream()
+                        .collect(Collectors.toMap(LocatedDevice::getDeviceId, device -> device)));
+    }
+
+    private synchronized @Nullable String findCachedFeederId(String deviceId) {
+        return feederIdsByDeviceId.get(deviceId);
+    }
+
+    private synchronized LocatedDevice cacheFeederId(LocatedDevice device) {
+        feederIdsByDeviceId.put(device.getDeviceId(), device.getFeederId());
+        if (feederIdsByDeviceId.size() > MAX_CACHED_DEVICES) {
+            feederIdsByDeviceId.remove(feederIdsByDeviceId.keySet().iterator().next());
+        }
+        return device;
+    }
+}

@@ -1,0 +1,31 @@
+package org.gridmarket.client;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The events that a subscription delivers.
+ *
+ * @param positionsByShardId the history position from which each listed shard delivers
+ * @param fromStart whether any other shard delivers from its first event, or from its next
+ * @param feederIds the feeders of interest; empty means all
+ */
+public record EventSelection(Map<Integer, Long> positionsByShardId, boolean fromStart, List<String> feederIds) {
+    public static final EventSelection FROM_START = new EventSelection(Map.of(), true, List.of());
+    public static final EventSelection FROM_NOW = new EventSelection(Map.of(), false, List.of());
+
+    public EventSelection {
+        positionsByShardId = Map.copyOf(positionsByShardId);
+        feederIds = List.copyOf(feederIds);
+    }
+
+    /** Resumes from {@link EventSubscription#getPositions}. */
+    public static EventSelection fromPositions(Map<Integer, Long> positionsByShardId) {
+        return new EventSelection(positionsByShardId, true, List.of());
+    }
+
+    public EventSelection withFeeders(Collection<String> newFeederIds) {
+        return new EventSelection(positionsByShardId, fromStart, List.copyOf(newFeederIds));
+    }
+}

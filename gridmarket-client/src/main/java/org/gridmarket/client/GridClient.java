@@ -1,0 +1,133 @@
+package org.gridmarket.client;
+
+import io.grpc.MethodDescriptor;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.view.Quote;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe connection to a cluster, under one bearer token. It routes and batches commands, follows changes of
+ * leader, and retries with the same sequence until a command has a result or its timeout passes.
+ *
+ * <p>Only the {@code await} methods block. A command's future never fails: every outcome is a {@link CommandResult}.
+ * Callbacks run on the thread that reads the shard's stream, so they must not wait for another command. Commands of one
+ * device execute in the order of submission if they all go through the same method.
+ */
+public final class GridClient implements AutoCloseable {
+    private final Routing routing;
+    private final DeviceLocator locator;
+    private final Sessions sessions;
+    private final String token;
+    private final boolean ownsConnections;
+
+    private GridClient(
+            Routing routing, DeviceLocator locator, Sessions sessions, String token, boolean ownsConnections) {
+        this.routing = routing;
+        this.locator = locator;
+        this.sessions = sessions;
+        this.token = token;
+        this.ownsConnections = ownsConnections;
+    }
+
+    /** Creates a client. It connects on first use, so the cluster need not be running yet. */
+    public static GridClient create(ClientOptions options) {
+        Routing routing = new Routing(new Connections(options));
+        DeviceLocator locator = new DeviceLocator(routing);
+        return new GridClient(routing, locator, new Sessions(routing, locator), options.token, true);
+    }
+
+    /** Creates a client with the operator's token and the default options. */
+    public static GridClient create(ClusterFile cluster) {
+        return create(ClientOptions.of(cluster));
+    }
+
+    /** Returns a view under another token. It shares this client's connections and caches, and needs no closing. */
+    public GridClient withToken(String otherToken) {
+        return new GridClient(routing, locator, sessions, otherToken, false);
+    }
+
+    /** Submits {@code request} with the device's next sequence, which the client looks up once and then counts. */
+    public CompletableFuture<CommandResult> submitNext(CommandRequest request) {
+        return submitNext(request, null);
+    }
+
+    /** As {@link #submitNext(CommandRequest)}. A {@code feederId} spares the client from asking every shard. */
+    public CompletableFuture<CommandResult> submitNext(CommandRequest request, @Nullable String feederId) {
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+        sessions.submit(token, request.toCommand(1), false, feederId, result::complete);
+        return result;
+    }
+
+    /** Submits a command that the caller has numbered. */
+    public CompletableFuture<CommandResult> submit(Command command) {
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+        sessions.submit(token, command, true, null, result::complete);
+        return result;
+    }
+
+    /**
+     * The low-overhead path: it keeps no per-device state, and a device may have many commands in flight. {@code
+     * callback} runs exactly once.
+     */
+    public void send(Command command, String feederId, Consumer<CommandResult> callback) {
+        sessions.submit(token, command, true, feederId, callback);
+    }
+
+    /**
+     * Applies back-pressure: blocks while this token has over half of {@link ClientOptions#withMaxPendingCommands}
+     * pending. A command beyond the whole limit fails at once as {@code OVERLOADED}.
+     */
+    public void awaitCapacity() throws InterruptedException {
+        sessions.getSession(token).awaitCapacity();
+    }
+
+    /** Blocks until every command of this token has had its result delivered. */
+    public void awaitIdle() throws InterruptedException {
+        sessions.getSession(token).awaitIdle();
+    }
+
+    public EventSubscription subscribeEvents(EventSelection selection, EventListener listener) {
+        EventSubscription subscription = new EventSubscription(selection, listener);
+        sessions.subscribe(token, subscription);
+        return subscription;
+    }
+
+    public QuoteSubscription subscribeQuotes(Collection<String> marketIds, Consumer<Quote> listener) {
+        QuoteSubscription subscription = new QuoteSubscription(marketIds, listener);
+        if (!marketIds.isEmpty()) {
+            sessions.subscribe(token, subscription);
+        }
+        return subscription;
+    }
+
+    public Queries getQueries() {
+        return new Queries(routing, locator, token);
+    }
+
+    public Operations getOperations() {
+        return new Operations(routing, token);
+    }
+
+    /** Calls a unary method that any node serves, such as those of the control service, on a node that responds. */
+    public <Q, R> CompletableFuture<R> callAnyNode(MethodDescriptor<Q, R> method, Q request) {
+        return routing.refresh(token)
+                .thenCompose(table -> routing.callAnyNode(new UnaryRequest<>(token, method, request)));
+    }
+
+    /** Returns how often a node has refused a command for overload, over all tokens and counting each attempt. */
+    public long getOverloadRefusalCount() {
+        return sessions.getOverloadRefusalCount();
+    }
+
+    /** Fails all pending commands, calls and subscriptions, those of the views included. On a view it does nothing. */
+    @Override
+    public void close() {
+        if (ownsConnections) {
+            routing.getConnections().close();
+            sessions.close();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package org.gridmarket.client;
+
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.Explanation;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.DeviceViewCodec;
+import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.NetworkCodec;
+import org.gridmarket.protocol.v1.ExplainOrderRequest;
+import org.gridmarket.protocol.v1.GetClockRequest;
+import org.gridmarket.protocol.v1.GetDeviceRequest;
+import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
+import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
+import org.gridmarket.protocol.v1.ListSettlementRequest;
+import org.gridmarket.protocol.v1.MarketRequest;
+import org.gridmarket.protocol.v1.QueryServiceGrpc;
+import org.gridmarket.protocol.v1.RoutingServiceGrpc;
+import org.gridmarket.protocol.v1.ShardRequest;
+import org.gridmarket.protocol.v1.TradingServiceGrpc;
+
+/**
+ * Reads from the shards' leaders. A future fails with {@link ClientException}, whose kind is {@code NOT_FOUND} for an
+ * unknown market, device or order, or with {@link InvalidInputException}.
+ */
+public final class Queries {
+    private final Routing routing;
+    private final DeviceLocator locator;
+    private final String token;
+
+    Queries(Routing routing, DeviceLocator locator, String token) {
+        this.routing = routing;
+        this.locator = locator;
+        this.token = token;
+    }
+
+    /** Returns the routing table, after asking a node whether the cached one is current. */
+    public CompletableFuture<RoutingTable> getRoutingTable() {
+        return routing.refresh(token);
+    }
+
+    public CompletableFuture<MarketClock> getClock() {
+        return routing.readFromAnyNode(new UnaryRequest<>(
+                        token, RoutingServiceGrpc.getGetClockMethod(), GetClockRequest.getDefaultInstance()))
+                .thenApply(clock -> new MarketClock(clock.getMarketMillis(), clock.getSpeed(), System.nanoTime()));
+    }
+
+    public CompletableFuture<ShardState> getShard(int shardId) {
+        return callShard(shardId, QueryServiceGrpc.getGetShardMethod(), Queries::createShardRequest)
+                .thenApply(shard -> new ShardState(
+                        shard.getMarketMillis(),
+                        NetworkCodec.decode(shard.getParameters()),
+                        List.copyOf(shard.getMarketIdsList()),
+                        shard.getHistoryPosition()));
+    }
+
+    /** Returns the state of every shard, by shard id. */
+    public CompletableFuture<Map<Integer, ShardState>> listShards() {
+        return getRoutingTable()
+                .thenCompose(table -> Futures.gather(table.shards().keySet(), this::getShard));
+    }
+
+    /** Returns the parameters of the first shard. All shards are configured alike. */
+    public CompletableFuture<MarketParameters> getParameters() {
+        return getRoutingTable()
+                .thenCompose(
+                        table -> getShard(table.shards().keySet().iterator().next()))
+                .thenApply(ShardState::parameters);
+    }
+
+    /** Lists the markets of all shards. It fails if any shard has no leader. */
+    public CompletableFuture<List<MarketOverview>> listMarkets() {
+        return getRoutingTable()
+                .thenCompose(table -> Futures.gather(table.shards().keySet(), this::listMarkets))
+                .thenApply(markets ->
+                        markets.values().stream().flatMap(List::stream).toList());
+    }
+
+    public CompletableFuture<List<MarketOverview>> listMarkets(int shardId) {
+        return callShard(shardId, QueryServiceGrpc.getListMarketsMethod(), Queries::createShardRequest)
+                .thenApply(response -> response.getMarketsList().stream()
+                        .map(MarketViewCodec::decode)
+                        .toList());
+    }
+
+    public CompletableFuture<Quote> getQuote(String marketId) {
+        return callMarket(marketId, QueryServiceGrpc.getGetQuoteMethod()).thenApply(MarketViewCodec::decode);
+    }
+
+    public CompletableFuture<MarketDetail> getMarket(String marketId) {
+        return callMarket(marketId, QueryServiceGrpc.getGetMarketMethod()).thenApply(MarketViewCodec::decode);
+    }
+
+    /** Lists a feeder's devices in order of enrolment, removed ones included. */
+    public CompletableFuture<List<Device>> listDevices(String feederId) {
+        return callMarket(feederId, QueryServiceGrpc.getListDevicesMethod())
+                .thenApply(response -> response.getDevicesList().stream()
+                        .map(NetworkCodec::decode)
+                        .toList());
+    }
+
+    /** Returns a device's feeder. The answer may come from the cache, and so does not prove that the token is valid. */
+    public CompletableFuture<String> getFeederId(String deviceId) {
+        try {
+            // Lookups travel in shared batches, which one bad id must not fail.
+            Limits.checkId("device id", deviceId);
+        } catch (InvalidInputException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+        return locator.findFeederId(token, deviceId);
+    }
+
+    public CompletableFuture<DeviceDetail> getDevice(String deviceId) {
+        GetDeviceRequest.Builder request = GetDeviceRequest.newBuilder().setDeviceId(deviceId);
+        return callDevice(
+                        deviceId,
+                        QueryServiceGrpc.getGetDeviceMethod(),
+                        shardId -> request.setShardId(shardId).build())
+                .thenApply(DeviceViewCodec::decode);
+    }
+
+    public CompletableFuture<Explanation> explainOrder(String deviceId, String orderId) {
+        ExplainOrderRequest.Builder request =
+                ExplainOrderRequest.newBuilder().setDeviceId(deviceId).setOrderId(orderId);
+        return callDevice(
+                        deviceId,
+                        QueryServiceGrpc.getExplainOrderMethod(),
+                        shardId -> request.setShardId(shardId).build())
+                .thenApply(DeviceViewCodec::decode);
+    }
+
+    /** Returns up to {@code limit} (at most 1,000) of a device's events, from sequence {@code afterSequence + 1}. */
+    public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, int limit) {
+        ListDeviceEventsRequest.Builder request = ListDeviceEventsRequest.newBuilder()
+                .setDeviceId(deviceId)
+                .setAfterSequence(afterSequence)
+                .setLimit(limit);
+        return callDevice(
+                        deviceId,
+                        TradingServiceGrpc.getListDeviceEventsMethod(),
+                        shardId -> request.setShardId(shardId).build())
+                .thenApply(page -> new EventPage(DecodedEvent.decodeBatch(page.getEvents()), page.getLastSequence()));
+    }
+
+    /** Lists the devices of a home, or none if the home is unknown. It asks every shard. */
+    public CompletableFuture<List<DeviceDetail>> listHomeDevices(String homeId) {
+        ListHomeDevicesRequest.Builder request =
+                ListHomeDevicesRequest.newBuilder().setHomeId(homeId);
+        return callAllShards(
+                        QueryServiceGrpc.getListHomeDevicesMethod(),
+                        shardId -> request.setShardId(shardId).build())
+                .thenApply(responses -> responses.values().stream()
+                        .flatMap(response -> response.getDevicesList().stream())
+                        .map(DeviceViewCodec::decode)
+                        .toList());
+    }
+
+    /** Returns the settlement of the slots, closed or open, that start in {@code [fromMillis, toMillis)}. */
+    public CompletableFuture<Settlement> getSettlement(long fromMillis, long toMillis) {
+        ListSettlementRequest.Builder request =
+                ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis);
+        return callAllShards(
+                        QueryServiceGrpc.getListSettlementMethod(),
+                        shardId -> request.setShardId(shardId).build())
+                .thenApply(Settlement::merge);
+    }
+
+    private <R> CompletableFuture<R> callMarket(String marketId, MethodDescriptor<MarketRequest, R> method) {
+        return callMarketShard(
+                marketId,
+                method,
+                shardId -> MarketRequest.newBuilder()
+                        .setShardId(shardId)
+                        .setMarketId(marketId)
+                        .build());
+    }
+
+    private <Q, R> CompletableFuture<R> callDevice(
+            String deviceId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+        return getFeederId(deviceId).thenCompose(feederId -> callMarketShard(feederId, method, requestFactory));
+    }
+
+    private <Q, R> CompletableFuture<R> callMarketShard(
+            String marketId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+        return routing.callMarketShard(token, marketId, shardId -> callShard(shardId, method, requestFactory));
+    }
+
+    private <Q, R> CompletableFuture<Map<Integer, R>> callAllShards(
+            MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+        return getRoutingTable()
+                .thenCompose(table ->
+                        Futures.gather(table.shards().keySet(), shardId -> callShard(shardId, method, requestFactory)));
+    }
+
+    private <Q, R> CompletableFuture<R> callShard(
+            int shardId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+        UnaryRequest<Q, R> request = new UnaryRequest<>(token, method, requestFactory.apply(shardId));
+        return routing.resolve(token, List.of()).thenCompose(table -> routing.callLeader(shardId, request));
+    }
+
+    private static ShardRequest createShardRequest(int shardId) {
+        return ShardRequest.newBuilder().setShardId(shardId).build();
+    }
+}

@@ -1,0 +1,40 @@
+package org.gridmarket.client;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.QuoteUpdateCodec;
+import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.protocol.v1.QuoteBatch;
+
+/** Delivers the markets' current quotes, whole, at least twice a second. */
+public final class QuoteSubscription extends Subscription {
+    private final Consumer<Quote> listener;
+    private final Map<Integer, QuoteUpdateCodec> codecsByShardId = new ConcurrentHashMap<>();
+
+    QuoteSubscription(Collection<String> marketIds, Consumer<Quote> listener) {
+        super(marketIds);
+        this.listener = listener;
+    }
+
+    @Override
+    void addRequest(OpenStream.Builder open) {
+        codecsByShardId.remove(open.getShardId());
+        open.addAllQuoteMarketIds(listMarketIds(open.getShardId()));
+    }
+
+    void deliver(int shardId, QuoteBatch batch) {
+        QuoteUpdateCodec codec = codecsByShardId.computeIfAbsent(shardId, id -> new QuoteUpdateCodec());
+        try {
+            for (int index = 0;
+                    index < batch.getUpdatesCount() && !getCompletion().isDone();
+                    index++) {
+                listener.accept(codec.decode(batch.getUpdates(index)));
+            }
+        } catch (RuntimeException exception) {
+            fail(exception);
+        }
+    }
+}

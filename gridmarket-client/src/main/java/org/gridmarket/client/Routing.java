@@ -1,0 +1,153 @@
+package org.gridmarket.client;
+
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.gridmarket.protocol.v1.GetRoutingTableRequest;
+import org.gridmarket.protocol.v1.GetRoutingTableResponse;
+import org.gridmarket.protocol.v1.RoutingServiceGrpc;
+
+/** The routing table and the leaders that all views of a client share, and the unary calls that use them. */
+final class Routing {
+    private static final Duration ANY_NODE_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Connections connections;
+    private final AnyNode anyNode;
+    private final Map<Integer, ShardLeader> leadersByShardId = new ConcurrentHashMap<>();
+
+    /** Refreshes in progress. Tokens do not share one, because a bad token must fail only its own caller. */
+    private final Map<String, CompletableFuture<RoutingTable>> refreshesByToken = new ConcurrentHashMap<>();
+
+    private volatile RoutingTable table = RoutingTable.EMPTY;
+    private volatile long lastRefreshNanos = System.nanoTime();
+
+    Routing(Connections connections) {
+        this.connections = connections;
+        this.anyNode = new AnyNode(connections.getOptions().seedAddresses);
+    }
+
+    Connections getConnections() {
+        return connections;
+    }
+
+    /** Returns the cached table, which is empty before the first refresh. */
+    RoutingTable getTable() {
+        return table;
+    }
+
+    Target getLeader(int shardId) {
+        return leadersByShardId.computeIfAbsent(shardId, id -> new ShardLeader(this, id));
+    }
+
+    /** Asks a node for a newer table, or joins the token's refresh in progress. */
+    CompletableFuture<RoutingTable> refresh(String token) {
+        CompletableFuture<RoutingTable> refresh = refreshesByToken.compute(
+                token, (key, current) -> current == null || current.isDone() ? fetchTable(token) : current);
+        return refresh.whenComplete((newTable, failure) -> refreshesByToken.remove(token, refresh));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The cached table stays in use if the refresh fails.
+    void refreshIfOlderThan(Duration maxAge, String token) {
+        if (System.nanoTime() - lastRefreshNanos > maxAge.toNanos()) {
+            lastRefreshNanos = System.nanoTime();
+            refresh(token);
+        }
+    }
+
+    /** Returns the cached table if it has all {@code marketIds}, and otherwise a refreshed one. */
+    CompletableFuture<RoutingTable> resolve(String token, Collection<String> marketIds) {
+        RoutingTable cached = table;
+        return cached.version() > 0 && cached.markets().keySet().containsAll(marketIds)
+                ? CompletableFuture.completedFuture(cached)
+                : refresh(token);
+    }
+
+    /** Runs {@code call} with the cached table, and again with a newer one if it fails with {@code NOT_FOUND}. */
+    <T> CompletableFuture<T> callWithTable(String token, Function<RoutingTable, CompletableFuture<T>> call) {
+        RoutingTable cached = table;
+        return CompletableFuture.completedFuture(cached).thenCompose(call).exceptionallyCompose(failure -> {
+            if (Futures.unwrap(failure) instanceof ClientException exception
+                    && exception.getKind() == ClientException.Kind.NOT_FOUND) {
+                return refresh(token)
+                        .thenCompose(fresh -> fresh.version() > cached.version()
+                                ? call.apply(fresh)
+                                : CompletableFuture.failedFuture(failure));
+            }
+            return CompletableFuture.failedFuture(failure);
+        });
+    }
+
+    /** Runs {@code call} with the id of the shard that hosts {@code marketId}. */
+    <T> CompletableFuture<T> callMarketShard(String token, String marketId, IntFunction<CompletableFuture<T>> call) {
+        return callWithTable(token, current -> call.apply(current.getShardId(marketId)));
+    }
+
+    /** Makes a quick, read-only call, and moves on to another node if one is slow. */
+    <Q, R> CompletableFuture<R> readFromAnyNode(UnaryRequest<Q, R> request) {
+        return RetryingCall.start(connections, anyNode, request, ANY_NODE_ATTEMPT_TIMEOUT);
+    }
+
+    <Q, R> CompletableFuture<R> callAnyNode(UnaryRequest<Q, R> request) {
+        return RetryingCall.start(connections, anyNode, request, connections.getOptions().timeout);
+    }
+
+    <Q, R> CompletableFuture<R> callLeader(int shardId, UnaryRequest<Q, R> request) {
+        return RetryingCall.start(connections, getLeader(shardId), request, connections.getOptions().timeout);
+    }
+
+    private CompletableFuture<RoutingTable> fetchTable(String token) {
+        GetRoutingTableRequest request = GetRoutingTableRequest.newBuilder()
+                .setKnownVersion(table.version())
+                .build();
+        return readFromAnyNode(new UnaryRequest<>(token, RoutingServiceGrpc.getGetRoutingTableMethod(), request))
+                .thenApply(this::adoptTable);
+    }
+
+    private synchronized RoutingTable adoptTable(GetRoutingTableResponse response) {
+        if (response.getVersion() > table.version()) {
+            table = RoutingTable.decode(response);
+            anyNode.addAddresses(table.nodes().values().stream()
+                    .map(RoutingTable.Node::grpcAddress)
+                    .toList());
+        }
+        return table;
+    }
+
+    /** Stays with one node until it fails, then moves it to the end of the list. */
+    private static final class AnyNode implements Target {
+        private final Set<String> addresses;
+
+        AnyNode(List<String> seedAddresses) {
+            addresses = new LinkedHashSet<>(seedAddresses);
+        }
+
+        synchronized void addAddresses(List<String> newAddresses) {
+            addresses.addAll(newAddresses);
+        }
+
+        @Override
+        public synchronized String findAddress() {
+            return addresses.iterator().next();
+        }
+
+        @Override
+        public synchronized void reportFailure(String address) {
+            addresses.remove(address);
+            addresses.add(address);
+        }
+
+        @Override
+        public void search(String token, Consumer<Status> onRejection) {
+            // Every node is the right one. The attempt's timeout moves the call away from a silent node.
+        }
+    }
+}

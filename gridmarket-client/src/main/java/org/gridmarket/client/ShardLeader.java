@@ -1,0 +1,110 @@
+package org.gridmarket.client;
+
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.gridmarket.protocol.v1.GetLeaderRequest;
+import org.gridmarket.protocol.v1.GetLeaderResponse;
+import org.gridmarket.protocol.v1.TradingServiceGrpc;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the leader of one shard. A search asks each replica independently and believes a node that names itself, so a
+ * paused or partitioned replica delays nothing.
+ */
+final class ShardLeader implements Target {
+    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+
+    /** While a leader is sought, the replicas themselves may have changed. */
+    private static final Duration MAX_TABLE_AGE = Duration.ofSeconds(1);
+
+    private record Probe(String token, RoutingTable.Node node) {}
+
+    private final Routing routing;
+    private final int shardId;
+    private final Set<Probe> recentProbes = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable String leaderAddress;
+    private long leaderTerm;
+
+    ShardLeader(Routing routing, int shardId) {
+        this.routing = routing;
+        this.shardId = shardId;
+        RoutingTable table = routing.getTable();
+        RoutingTable.Shard shard = table.shards().get(shardId);
+        RoutingTable.Node hint = shard == null ? null : table.nodes().get(shard.leaderHint());
+        leaderAddress = hint == null ? null : hint.grpcAddress();
+    }
+
+    @Override
+    public @Nullable String findAddress() {
+        return leaderAddress;
+    }
+
+    @Override
+    public synchronized void reportFailure(String address) {
+        if (address.equals(leaderAddress)) {
+            leaderAddress = null;
+        }
+    }
+
+    @Override
+    public void search(String token, Consumer<Status> onRejection) {
+        routing.refreshIfOlderThan(MAX_TABLE_AGE, token);
+        RoutingTable table = routing.getTable();
+        RoutingTable.Shard shard = table.shards().get(shardId);
+        for (String nodeId : shard == null ? List.<String>of() : shard.replicaNodeIds()) {
+            RoutingTable.Node node = table.nodes().get(nodeId);
+            if (node != null) {
+                sendProbe(new Probe(token, node), onRejection);
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the leader of shard " + shardId;
+    }
+
+    private void sendProbe(Probe probe, Consumer<Status> onRejection) {
+        if (!recentProbes.add(probe)) {
+            return;
+        }
+        Connections connections = routing.getConnections();
+        String address = probe.node().grpcAddress();
+        GetLeaderRequest request =
+                GetLeaderRequest.newBuilder().setShardId(shardId).build();
+        connections.callUnary(
+                address,
+                new UnaryRequest<>(probe.token(), TradingServiceGrpc.getGetLeaderMethod(), request),
+                PROBE_TIMEOUT_NANOS,
+                response -> {
+                    expireProbe(probe);
+                    adoptClaim(probe.node(), response);
+                },
+                status -> {
+                    expireProbe(probe);
+                    if (status.getCode() == Status.Code.UNAUTHENTICATED) {
+                        onRejection.accept(status);
+                    } else if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                        connections.abandonConnection(address);
+                    }
+                });
+    }
+
+    private void expireProbe(Probe probe) {
+        routing.getConnections().schedule(() -> recentProbes.remove(probe), PROBE_INTERVAL_NANOS);
+    }
+
+    private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {
+        if (response.getLeaderNodeId().equals(node.id())
+                && (leaderAddress == null || response.getTerm() >= leaderTerm)) {
+            leaderAddress = node.grpcAddress();
+            leaderTerm = response.getTerm();
+        }
+    }
+}

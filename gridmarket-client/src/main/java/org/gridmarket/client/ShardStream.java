@@ -1,0 +1,290 @@
+package org.gridmarket.client;
+
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.protocol.v1.Overloaded;
+import org.gridmarket.protocol.v1.TradeItem;
+import org.gridmarket.protocol.v1.TradeResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one token's commands and subscription flowing to and from a shard, across changes of leader.
+ *
+ * <p>Silence alone never moves the stream, because resending to a leader that is merely busy would add to its load. The
+ * stream moves when another replica says that it leads.
+ *
+ * <p>Callers' code runs outside the lock. No new call opens while a response is being delivered, so a subscription
+ * resumes exactly where its listener stopped.
+ */
+final class ShardStream {
+    /** After this much silence the stream is reopened even at the same leader, in case only its connection is dead. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final StreamGroup group;
+    private final Connections connections;
+    private final int shardId;
+    private final Target leader;
+    private final CommandQueue queue = new CommandQueue();
+    private final SendPacer pacer;
+    private @Nullable TradeCall call;
+
+    /** The subscription with which {@link #call} was opened. */
+    private @Nullable Subscription subscription;
+
+    private long silentSinceNanos;
+    private boolean flushScheduled;
+    private boolean delivering;
+
+    ShardStream(StreamGroup group, Routing routing, int shardId) {
+        this.group = group;
+        this.connections = routing.getConnections();
+        this.shardId = shardId;
+        this.leader = routing.getLeader(shardId);
+        this.pacer = new SendPacer(connections.getOptions().maxBatchDelay, System.nanoTime());
+    }
+
+    synchronized void enqueue(PendingCommand command) {
+        if (queue.add(command) && (!flushScheduled || queue.isNextBatchComplete())) {
+            connections.schedule(this::flush, 0);
+        }
+    }
+
+    /** Expires commands and follows the leader. The timer thread calls it every few tens of milliseconds. */
+    synchronized void maintain(long nowNanos) {
+        List<PendingCommand> expired = queue.expire(nowNanos);
+        if (!expired.isEmpty()) {
+            failCommands(
+                    expired,
+                    new ClientException(
+                            ClientException.Kind.UNAVAILABLE,
+                            "shard " + shardId + " did not decide the command within "
+                                    + connections.getOptions().timeout.toMillis() + " ms"));
+        }
+        if (call != null && !delivering) {
+            long silenceNanos = isResponseExpected() ? nowNanos - silentSinceNanos : 0;
+            String leaderAddress = leader.findAddress();
+            if (silenceNanos > MAX_SILENCE_NANOS
+                    || (leaderAddress != null && !leaderAddress.equals(call.getAddress()))) {
+                disconnect();
+            } else if (silenceNanos > Target.SILENCE_NANOS) {
+                searchLeader();
+            }
+        }
+        flush();
+    }
+
+    /** Ends the present call. Unanswered commands are sent again on the next one. */
+    synchronized void disconnect() {
+        if (call != null) {
+            call.cancel();
+            call = null;
+            queue.rewind();
+        }
+    }
+
+    /** Fails every unanswered command, and the group's subscription. */
+    synchronized void fail(ClientException exception) {
+        disconnect();
+        failCommands(queue.removeAll(), exception);
+        Subscription failed = group.getSubscription();
+        if (failed != null) {
+            connections.runCallback(() -> failed.fail(exception));
+        }
+    }
+
+    void handleResponse(TradeCall source, TradeResponse response) {
+        Subscription receiver;
+        synchronized (this) {
+            if (!isCurrent(source)) {
+                return;
+            }
+            receiver = subscription;
+            delivering = true;
+        }
+        try {
+            for (int index = 0; index < response.getItemsCount() && isCurrent(source); index++) {
+                handleItem(source, response.getItems(index), receiver);
+            }
+        } catch (RuntimeException exception) {
+            fail(new ClientException(
+                    ClientException.Kind.INTERNAL, "invalid response from " + source.getAddress() + ": " + exception));
+        } finally {
+            synchronized (this) {
+                delivering = false;
+                silentSinceNanos = System.nanoTime();
+                flush();
+            }
+        }
+    }
+
+    synchronized void handleClose(TradeCall source, Status status) {
+        if (!isCurrent(source)) {
+            return;
+        }
+        boolean overloaded = status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
+        if (ClientException.isUnavailable(status) || (overloaded && connections.getOptions().retriesOverload)) {
+            leader.reportFailure(source.getAddress());
+            disconnect();
+            flush();
+        } else {
+            fail(ClientException.of(status));
+        }
+    }
+
+    private void handleItem(TradeCall source, TradeItem item, @Nullable Subscription receiver) {
+        if (item.hasResult()) {
+            EventBatch batch = item.getResult().getDecisions();
+            List<DecodedEvent> decisions = DecodedEvent.decodeBatch(batch);
+            completeBatch(source, item.getResult().getBatchId(), BatchResults.decode(item.getResult(), decisions));
+            if (batch.hasWatermark() && receiver instanceof EventSubscription events) {
+                events.deliver(shardId, decisions, batch.getWatermark());
+            }
+        } else if (item.hasEvents() && receiver instanceof EventSubscription events) {
+            events.deliver(
+                    shardId,
+                    DecodedEvent.decodeBatch(item.getEvents()),
+                    item.getEvents().getWatermark());
+        } else if (item.hasQuotes() && receiver instanceof QuoteSubscription quotes) {
+            quotes.deliver(shardId, item.getQuotes());
+        } else if (item.hasOverloaded()) {
+            handleOverload(source, item.getOverloaded());
+        } else if (item.hasNotLeader()) {
+            handleClose(source, Status.UNAVAILABLE);
+        }
+    }
+
+    private void completeBatch(TradeCall source, long batchId, List<CommandResult> results) {
+        @Nullable PendingCommand[] commands = takeAnsweredCommands(source, batchId, results);
+        for (int index = 0; index < commands.length; index++) {
+            PendingCommand command = commands[index];
+            if (command != null && results.get(index) instanceof CommandResult.UnknownDevice) {
+                group.reroute(command, shardId);
+            } else if (command != null) {
+                command.callback().accept(results.get(index));
+            }
+        }
+    }
+
+    /** Returns the command for each result, or null where the command has timed out or will be sent again. */
+    private synchronized @Nullable PendingCommand[] takeAnsweredCommands(
+            TradeCall source, long batchId, List<CommandResult> results) {
+        @Nullable PendingCommand[] answered = new PendingCommand[results.size()];
+        if (!isCurrent(source)) {
+            return answered;
+        }
+        CommandQueue.Batch batch = queue.getInFlight(batchId);
+        if (results.size() != batch.commands.size()) {
+            throw new IllegalStateException(results.size() + " outcomes for " + batch.commands.size() + " commands");
+        }
+        boolean gapsExpected = queue.followsRejection(batch);
+        List<PendingCommand> retries = new ArrayList<>();
+        for (int index = batch.expiredCount; index < answered.length; index++) {
+            if (gapsExpected && results.get(index) instanceof CommandResult.Gap) {
+                retries.add(batch.commands.get(index));
+            } else {
+                answered[index] = batch.commands.get(index);
+            }
+        }
+        queue.finish(batch, retries);
+        return answered;
+    }
+
+    private synchronized void handleOverload(TradeCall source, Overloaded overloaded) {
+        if (!isCurrent(source)) {
+            return;
+        }
+        CommandQueue.Batch batch = queue.getInFlight(overloaded.getBatchId());
+        group.countOverloadRefusals(batch.commands.size());
+        if (connections.getOptions().retriesOverload) {
+            pacer.recordOverload(overloaded.getRetryAfterMillis(), System.nanoTime());
+            queue.finish(batch, batch.getUnexpired());
+        } else {
+            queue.finish(batch, List.of());
+            failCommands(
+                    batch.getUnexpired(),
+                    new ClientException(
+                            ClientException.Kind.OVERLOADED,
+                            "shard " + shardId + " is overloaded",
+                            overloaded.getRetryAfterMillis()));
+        }
+    }
+
+    /** Connects if need be, sends the batches that are due, and schedules itself for the next one. */
+    private synchronized void flush() {
+        if (call == null && !delivering) {
+            connect();
+        }
+        while (call != null && queue.canSend()) {
+            long nowNanos = System.nanoTime();
+            long waitNanos = pacer.computeWaitNanos(queue.isNextBatchComplete(), nowNanos);
+            if (waitNanos > 0) {
+                scheduleFlush(waitNanos);
+                return;
+            }
+            if (!isResponseExpected()) {
+                silentSinceNanos = nowNanos;
+            }
+            CommandQueue.Batch batch = queue.takeNext();
+            pacer.recordBatch(batch.commands.size(), nowNanos);
+            call.sendBatch(batch);
+        }
+    }
+
+    private void scheduleFlush(long waitNanos) {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            connections.schedule(this::runScheduledFlush, waitNanos);
+        }
+    }
+
+    private synchronized void runScheduledFlush() {
+        flushScheduled = false;
+        flush();
+    }
+
+    private void connect() {
+        Subscription requested = group.getSubscription();
+        subscription = requested != null && requested.coversShard(shardId) ? requested : null;
+        if (subscription == null && queue.isEmpty()) {
+            return;
+        }
+        String address = leader.findAddress();
+        if (connections.isClosed()) {
+            fail(ClientException.createClosed());
+        } else if (address == null) {
+            searchLeader();
+        } else {
+            OpenStream.Builder open = OpenStream.newBuilder().setShardId(shardId);
+            if (subscription != null) {
+                subscription.addRequest(open);
+            }
+            silentSinceNanos = System.nanoTime();
+            call = new TradeCall(this, connections, address, group.getToken(), open.build());
+        }
+    }
+
+    private void searchLeader() {
+        leader.search(group.getToken(), status -> fail(ClientException.of(status)));
+    }
+
+    private boolean isResponseExpected() {
+        return subscription != null || queue.hasBatchInFlight();
+    }
+
+    private synchronized boolean isCurrent(TradeCall source) {
+        return source == call;
+    }
+
+    private void failCommands(List<PendingCommand> commands, ClientException exception) {
+        if (!commands.isEmpty()) {
+            CommandResult failure = new CommandResult.Failed(exception);
+            connections.runCallback(
+                    () -> commands.forEach(command -> command.callback().accept(failure)));
+        }
+    }
+}
