@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
+import org.gridmarket.server.shard.DeviceScope;
 
 /**
  * The authenticated identity behind a call. The token check stores it under {@link #CONTEXT_KEY}. A {@code require}
@@ -35,15 +36,11 @@ public record Caller(String name, Role role, List<String> deviceIdPrefixes) {
     }
 
     public boolean canReadDevice(String deviceId) {
-        if (canReadAllDevices()) {
-            return true;
-        }
-        for (String prefix : deviceIdPrefixes) {
-            if (deviceId.startsWith(prefix)) {
-                return true;
-            }
-        }
-        return false;
+        return getScope().contains(deviceId);
+    }
+
+    public DeviceScope getScope() {
+        return canReadAllDevices() ? DeviceScope.ALL : new DeviceScope(deviceIdPrefixes);
     }
 
     public void requireOperator() {

@@ -12,6 +12,9 @@ public interface ShardRouting {
     /** Returns the nodes that hold a replica of {@code shardId}, or an empty list for an unknown shard. */
     List<String> getReplicaNodeIds(int shardId);
 
-    /** Returns every node of the cluster, this one included. */
+    /** Returns every node of the cluster, this one included, in the same order on all nodes. */
     List<String> getNodeIds();
+
+    /** Returns whether the cluster is loaded. Until then a simulated clock stays at its start. */
+    boolean isClockStarted();
 }

@@ -1,0 +1,75 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.Set;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.EventBatchWriter;
+import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.SubscribeEvents;
+import org.gridmarket.server.history.HistoryReader;
+import org.gridmarket.server.history.RecordKind;
+
+/** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
+final class EventSubscription {
+    private final Caller caller;
+    private final Set<String> feederIds;
+    private volatile long position;
+    private boolean positionVerified;
+
+    EventSubscription(Caller caller, SubscribeEvents request, long endPosition) {
+        Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
+        this.caller = caller;
+        this.feederIds = Set.copyOf(request.getFeederIdsList());
+        this.position = request.hasFromPosition() ? request.getFromPosition() : endPosition;
+        this.positionVerified = position == endPosition;
+        Limits.checkRange("from position", position, 0, Long.MAX_VALUE);
+        if (position > endPosition) {
+            // The position may be right, if this node has been replaced as leader and does not know it yet.
+            throw Status.UNAVAILABLE
+                    .withDescription("from position " + position + " is past this replica's history, which ends at "
+                            + endPosition)
+                    .asRuntimeException();
+        }
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    /** Moves past events that the stream has delivered as decisions. */
+    void skipTo(long newPosition) {
+        position = newPosition;
+    }
+
+    /** Returns the matching events among the records that start before {@code limitPosition}, and moves past them. */
+    EventBatch readEvents(HistoryReader reader, long limitPosition) throws IOException {
+        if (!positionVerified && position < limitPosition) {
+            if (!reader.isRecordPosition(position)) {
+                throw new InvalidInputException(
+                        "from position " + position + " is not a watermark or an event's position");
+            }
+            positionVerified = true;
+        }
+        EventBatchWriter events = new EventBatchWriter();
+        long nextPosition = position;
+        while (nextPosition < limitPosition) {
+            reader.seek(nextPosition);
+            if (reader.getKind() == RecordKind.EVENT
+                    && matches(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())) {
+                events.add(nextPosition, reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+            }
+            nextPosition = reader.getNextPosition();
+        }
+        position = nextPosition;
+        return events.finish().setWatermark(nextPosition).build();
+    }
+
+    private boolean matches(byte[] bytes, int offset, int length) {
+        return (feederIds.isEmpty() || feederIds.contains(EventFields.readFeederId(bytes, offset, length)))
+                && (caller.canReadAllDevices()
+                        || caller.canReadDevice(EventFields.readDeviceId(bytes, offset, length)));
+    }
+}

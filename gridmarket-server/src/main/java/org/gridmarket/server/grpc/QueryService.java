@@ -1,0 +1,172 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.DeviceViewCodec;
+import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.NetworkCodec;
+import org.gridmarket.protocol.v1.ExplainOrderRequest;
+import org.gridmarket.protocol.v1.GetDeviceRequest;
+import org.gridmarket.protocol.v1.GetShardResponse;
+import org.gridmarket.protocol.v1.ListDevicesResponse;
+import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
+import org.gridmarket.protocol.v1.ListHomeDevicesResponse;
+import org.gridmarket.protocol.v1.ListMarketsResponse;
+import org.gridmarket.protocol.v1.ListSettlementRequest;
+import org.gridmarket.protocol.v1.ListSettlementResponse;
+import org.gridmarket.protocol.v1.MarketRequest;
+import org.gridmarket.protocol.v1.QueryServiceGrpc;
+import org.gridmarket.protocol.v1.ShardRequest;
+import org.gridmarket.protocol.v1.ViewProto;
+import org.gridmarket.server.history.SettlementHistory;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardView;
+
+/** Reads a shard's markets and devices. Every call is linearizable, except that a quote states its age instead. */
+final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
+    private static final int MAX_SETTLEMENT_ROWS = 500_000;
+
+    private final QueryRunner runner;
+
+    QueryService(QueryRunner runner) {
+        this.runner = runner;
+    }
+
+    @Override
+    public void getShard(ShardRequest request, StreamObserver<GetShardResponse> observer) {
+        runner.runLinearizable(
+                request.getShardId(),
+                observer,
+                (caller, leader) -> leader.getState().query(QueryService::describeShard));
+    }
+
+    @Override
+    public void listMarkets(ShardRequest request, StreamObserver<ListMarketsResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireAllDevices();
+            ListMarketsResponse.Builder response = ListMarketsResponse.newBuilder();
+            query(leader, ShardQueries::listMarkets)
+                    .forEach(market -> response.addMarkets(MarketViewCodec.encode(market)));
+            return response.build();
+        });
+    }
+
+    @Override
+    public void getQuote(MarketRequest request, StreamObserver<ViewProto.Quote> observer) {
+        runner.runAfter(ShardLeader::awaitFirstTick, request.getShardId(), observer, (caller, leader) -> {
+            var quote = leader.getState().query(view -> leader.findQuote(view, request.getMarketId()));
+            return MarketViewCodec.encode(Statuses.requireFound(quote, describeMarket(request)));
+        });
+    }
+
+    @Override
+    public void getMarket(MarketRequest request, StreamObserver<ViewProto.MarketDetail> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireAllDevices();
+            var market = query(leader, queries -> queries.findMarket(request.getMarketId()));
+            return MarketViewCodec.encode(Statuses.requireFound(market, describeMarket(request)));
+        });
+    }
+
+    @Override
+    public void listDevices(MarketRequest request, StreamObserver<ListDevicesResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            var devices = query(leader, queries -> {
+                Statuses.requireFound(queries.findQuote(request.getMarketId()), describeMarket(request));
+                return queries.listDevices(request.getMarketId());
+            });
+            ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
+            devices.stream()
+                    .filter(device -> caller.canReadDevice(device.id()))
+                    .forEach(device -> response.addDevices(NetworkCodec.encode(device)));
+            return response.build();
+        });
+    }
+
+    @Override
+    public void getDevice(GetDeviceRequest request, StreamObserver<ViewProto.DeviceDetail> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireDevice(request.getDeviceId());
+            var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
+            return DeviceViewCodec.encode(Statuses.requireFound(device, "device '" + request.getDeviceId() + "'"));
+        });
+    }
+
+    @Override
+    public void explainOrder(ExplainOrderRequest request, StreamObserver<ViewProto.Explanation> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireDevice(request.getDeviceId());
+            var explanation =
+                    query(leader, queries -> queries.findExplanation(request.getDeviceId(), request.getOrderId()));
+            String description = "live order '" + request.getOrderId() + "' of device '" + request.getDeviceId() + "'";
+            return DeviceViewCodec.encode(Statuses.requireFound(explanation, description));
+        });
+    }
+
+    @Override
+    public void listHomeDevices(ListHomeDevicesRequest request, StreamObserver<ListHomeDevicesResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            ListHomeDevicesResponse.Builder response = ListHomeDevicesResponse.newBuilder();
+            query(leader, queries -> queries.listHomeDevices(request.getHomeId())).stream()
+                    .filter(detail -> caller.canReadDevice(detail.device().id()))
+                    .forEach(detail -> response.addDevices(DeviceViewCodec.encode(detail)));
+            return response.build();
+        });
+    }
+
+    @Override
+    public void listSettlement(ListSettlementRequest request, StreamObserver<ListSettlementResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireAllDevices();
+            return readSettlement(leader, request.getFromMillis(), request.getToMillis());
+        });
+    }
+
+    private static ListSettlementResponse readSettlement(ShardLeader leader, long fromMillis, long toMillis)
+            throws IOException {
+        List<SettlementRow> rows = new ArrayList<>();
+        ShardView view = leader.getState().query(current -> {
+            rows.addAll(current.listOpenSettlement(fromMillis, toMillis));
+            return current;
+        });
+        rows.addAll(
+                0,
+                SettlementHistory.listRows(
+                        leader.getState().getHistory(),
+                        view.lastSettlementPosition(),
+                        fromMillis,
+                        toMillis,
+                        MAX_SETTLEMENT_ROWS));
+        if (rows.size() > MAX_SETTLEMENT_ROWS) {
+            throw new InvalidInputException("the period has more than " + MAX_SETTLEMENT_ROWS
+                    + " settlement rows on one shard; request a shorter one");
+        }
+        ListSettlementResponse.Builder response =
+                ListSettlementResponse.newBuilder().setHistoryPosition(view.historyPosition());
+        rows.forEach(row -> response.addRows(MarketViewCodec.encode(row)));
+        return response.build();
+    }
+
+    private static GetShardResponse describeShard(ShardView view) {
+        return GetShardResponse.newBuilder()
+                .setMarketMillis(view.queries().getMarketMillis())
+                .setParameters(NetworkCodec.encode(view.queries().getParameters()))
+                .addAllMarketIds(view.queries().listMarketIds())
+                .setHistoryPosition(view.historyPosition())
+                .build();
+    }
+
+    private static <T> T query(ShardLeader leader, Function<ShardQueries, T> query) {
+        return leader.getState().query(view -> query.apply(view.queries()));
+    }
+
+    private static String describeMarket(MarketRequest request) {
+        return "market '" + request.getMarketId() + "'";
+    }
+}

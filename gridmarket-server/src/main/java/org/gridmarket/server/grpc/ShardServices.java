@@ -1,0 +1,44 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.ServerServiceDefinition;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.server.shard.ShardHost;
+
+/** Creates the gRPC services of a node's shards. */
+public final class ShardServices {
+    public static final int MAX_MESSAGE_BYTES = WireLimits.MAX_REQUEST_BYTES;
+
+    private static final int STREAM_THREAD_COUNT = 4;
+    private static final int QUERY_THREAD_COUNT = 2;
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
+
+    private ShardServices() {}
+
+    /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
+    public static List<ServerServiceDefinition> create(ShardHost host) {
+        QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT));
+        return List.of(
+                new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT)).bindService(),
+                new QueryService(queries).bindService(),
+                new OperationService(host).bindService());
+    }
+
+    /** The queue holds at most one task for each admitted stream or query. */
+    private static Executor createExecutor(String name, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(name, true));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+}

@@ -1,0 +1,95 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.v1.SubmitBatch;
+import org.gridmarket.protocol.v1.TradeRequest;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.server.shard.BatchOutcome;
+import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
+
+/** The inbound half of a trading stream. It checks each batch's framing and offers the bytes to the shard. */
+final class TradeReceiver implements StreamObserver<TradeRequest> {
+    private final ShardHost host;
+    private final Caller caller;
+    private final TradeSender sender;
+    private @Nullable ShardLeader leader;
+    private boolean discardsRequests;
+
+    TradeReceiver(ShardHost host, Caller caller, TradeSender sender) {
+        this.host = host;
+        this.caller = caller;
+        this.sender = sender;
+    }
+
+    @Override
+    public void onNext(TradeRequest request) {
+        if (discardsRequests) {
+            return;
+        }
+        try {
+            if (leader == null && request.hasOpen()) {
+                open(request);
+            } else if (leader != null && request.hasBatch()) {
+                submitBatch(leader, request.getBatch());
+            } else {
+                throw new InvalidInputException("a stream takes one 'open' request, and then only 'batch' requests");
+            }
+            sender.requestNextMessage();
+        } catch (RuntimeException exception) {
+            discardsRequests = true;
+            sender.fail(exception);
+        }
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+        sender.release();
+    }
+
+    @Override
+    public void onCompleted() {
+        sender.completeWhenAnswered();
+    }
+
+    private void open(TradeRequest request) {
+        ShardReplica replica = host.requireReplica(request.getOpen().getShardId());
+        leader = replica.findLeader();
+        if (leader == null) {
+            discardsRequests = true;
+            sender.redirect(replica);
+        } else {
+            sender.open(leader, request.getOpen());
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a reply.
+    private void submitBatch(ShardLeader shardLeader, SubmitBatch batch) {
+        caller.requireTrader();
+        int commandCount = new CommandBatchReader(batch.getCommands()).getCount();
+        ScopedCommandBatch scopedBatch = ScopedCommandBatch.newBuilder()
+                .setCommands(batch.getCommands())
+                .addAllDeviceIdPrefixes(caller.getScope().prefixes())
+                .build();
+        long batchId = batch.getBatchId();
+        // The callback is attached before the offer, so it runs on the apply thread, in the order of the log.
+        CompletableFuture<BatchOutcome> future = new CompletableFuture<>();
+        future.whenComplete((outcome, failure) -> {
+            if (failure == null) {
+                sender.addReply(new Reply(batchId, outcome));
+            } else {
+                sender.fail(failure);
+            }
+        });
+        sender.expectReply();
+        if (sender.isMemoryExhausted()
+                || !shardLeader.offerCommands(caller.name(), scopedBatch, commandCount, future)) {
+            sender.addReply(new Reply(batchId, null));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gridmarket.protocol.v1.NotLeader;
+import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.protocol.v1.TradeItem;
+import org.gridmarket.protocol.v1.TradeResponse;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outbound half of a trading stream, and its flow control. It is thread-safe.
+ *
+ * <p>Other threads only record work and schedule a pass. Passes never overlap, and each sends at most one response, so
+ * streams share the threads fairly. A response is built only when the transport can take it. A slow reader therefore
+ * costs a cursor and its unsent replies, and once those pass a limit the stream reads no more requests.
+ */
+final class TradeSender implements ShardLeader.Listener {
+    private static final int READY_THRESHOLD_BYTES = 256 << 10;
+
+    private final ServerCallStreamObserver<TradeResponse> observer;
+    private final Caller caller;
+    private final StreamResources resources;
+    private final StreamAccount account;
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unansweredCount = new AtomicInteger();
+    private final AtomicInteger requestedPassCount = new AtomicInteger();
+    private final AtomicBoolean readingPaused = new AtomicBoolean();
+    private final AtomicBoolean tickPending = new AtomicBoolean();
+    private volatile @Nullable ResponseComposer composer;
+    private volatile @Nullable ShardReplica redirectingReplica;
+    private volatile @Nullable Throwable failure;
+    private volatile boolean halfClosed;
+    private volatile boolean ended;
+
+    TradeSender(ServerCallStreamObserver<TradeResponse> observer, Caller caller, StreamResources resources) {
+        this.observer = observer;
+        this.caller = caller;
+        this.resources = resources;
+        this.account = new StreamAccount(caller, resources);
+        observer.disableAutoRequest();
+        observer.setOnReadyThreshold(READY_THRESHOLD_BYTES);
+        observer.setOnReadyHandler(this::schedulePass);
+        observer.setOnCancelHandler(this::release);
+        observer.setOnCloseHandler(this::release);
+        observer.request(1);
+    }
+
+    void open(ShardLeader leader, OpenStream request) {
+        ResponseComposer newComposer = new ResponseComposer(leader, caller, request);
+        account.open(newComposer.estimateBytes());
+        composer = newComposer;
+        tickPending.set(true);
+        leader.addListener(this);
+        schedulePass();
+    }
+
+    /** Ends the stream with the leader hint of {@code replica}. */
+    void redirect(ShardReplica replica) {
+        redirectingReplica = replica;
+        schedulePass();
+    }
+
+    void fail(Throwable cause) {
+        failure = cause;
+        schedulePass();
+    }
+
+    void completeWhenAnswered() {
+        halfClosed = true;
+        schedulePass();
+    }
+
+    boolean isMemoryExhausted() {
+        return resources.retainedBytes().isExhausted(caller);
+    }
+
+    void expectReply() {
+        unansweredCount.incrementAndGet();
+    }
+
+    /** Queues a reply. One with an outcome is sent when its entry has been published. */
+    void addReply(Reply reply) {
+        account.addReplyBytes(reply.estimateBytes());
+        replies.add(reply);
+        if (reply.outcome() == null) {
+            schedulePass();
+        }
+    }
+
+    void requestNextMessage() {
+        if (account.hasTooManyReplies()) {
+            readingPaused.set(true);
+        } else {
+            observer.request(1);
+        }
+    }
+
+    /** Frees the stream's resources, once the transport no longer holds any of its data. */
+    void release() {
+        ended = true;
+        account.close();
+        ResponseComposer currentComposer = composer;
+        if (currentComposer != null) {
+            currentComposer.getLeader().removeListener(this);
+        }
+    }
+
+    @Override
+    public void onEntryApplied(boolean isTick) {
+        if (isTick) {
+            tickPending.set(true);
+        }
+        if (isTick || !replies.isEmpty() || Objects.requireNonNull(composer).hasUnsentEvents()) {
+            schedulePass();
+        }
+    }
+
+    @Override
+    public void onLeaderStop() {
+        redirect(Objects.requireNonNull(composer).getLeader().getReplica());
+    }
+
+    private void schedulePass() {
+        if (requestedPassCount.getAndIncrement() == 0) {
+            resources.executor().execute(this::runPass);
+        }
+    }
+
+    private void runPass() {
+        int servedCount = requestedPassCount.get();
+        try {
+            if (!ended) {
+                sendResponse();
+                endIfDue();
+            }
+        } catch (RuntimeException exception) {
+            endWithError(exception);
+        }
+        if (requestedPassCount.addAndGet(-servedCount) > 0) {
+            resources.executor().execute(this::runPass);
+        }
+    }
+
+    private void sendResponse() {
+        ResponseComposer currentComposer = composer;
+        if (currentComposer == null || !observer.isReady()) {
+            return;
+        }
+        account.setTransportBytes(0);
+        TradeResponse response = composeResponse(currentComposer);
+        if (response.getItemsCount() > 0) {
+            observer.onNext(response);
+            if (!observer.isReady()) {
+                account.setTransportBytes(READY_THRESHOLD_BYTES + (long) response.getSerializedSize());
+            }
+        }
+        if (readingPaused.getAndSet(false)) {
+            requestNextMessage();
+        }
+        if (!replies.isEmpty() || (currentComposer.hasUnsentEvents() && !isMemoryExhausted())) {
+            schedulePass();
+        }
+    }
+
+    private TradeResponse composeResponse(ResponseComposer currentComposer) {
+        try {
+            return currentComposer.compose(this::takeReply, tickPending.getAndSet(false), isMemoryExhausted());
+        } catch (IOException exception) {
+            throw Statuses.handleHistoryFailure(currentComposer.getLeader(), exception);
+        }
+    }
+
+    private @Nullable Reply takeReply() {
+        Reply reply = replies.poll();
+        if (reply != null) {
+            account.addReplyBytes(-reply.estimateBytes());
+            unansweredCount.decrementAndGet();
+        }
+        return reply;
+    }
+
+    private void endIfDue() {
+        boolean isAnswered = halfClosed && unansweredCount.get() == 0;
+        ShardReplica replica = redirectingReplica;
+        Throwable cause = failure;
+        if (replica != null) {
+            NotLeader.Builder notLeader = NotLeader.newBuilder()
+                    .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""));
+            observer.onNext(TradeResponse.newBuilder()
+                    .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
+                    .build());
+            endNormally();
+        } else if (cause != null) {
+            endWithError(cause);
+        } else if (isAnswered) {
+            endNormally();
+        }
+    }
+
+    private void endNormally() {
+        ended = true;
+        observer.onCompleted();
+    }
+
+    private void endWithError(Throwable cause) {
+        if (!ended) {
+            ended = true;
+            observer.onError(Statuses.toStatusException(cause));
+        }
+    }
+}

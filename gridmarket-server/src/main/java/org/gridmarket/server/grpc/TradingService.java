@@ -1,0 +1,106 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.protocol.v1.GetLeaderRequest;
+import org.gridmarket.protocol.v1.GetLeaderResponse;
+import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
+import org.gridmarket.protocol.v1.ListDeviceEventsResponse;
+import org.gridmarket.protocol.v1.LocateDevicesRequest;
+import org.gridmarket.protocol.v1.LocateDevicesResponse;
+import org.gridmarket.protocol.v1.TradeRequest;
+import org.gridmarket.protocol.v1.TradeResponse;
+import org.gridmarket.protocol.v1.TradingServiceGrpc;
+import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardReplica;
+
+/** The calls of the order path. */
+final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
+    private static final int MAX_STREAMS_PER_CALLER = 4096;
+    private static final long MAX_RETAINED_BYTES_PER_CALLER = 128L << 20;
+
+    private final ShardHost host;
+    private final QueryRunner runner;
+    private final StreamResources resources;
+
+    TradingService(ShardHost host, QueryRunner runner, Executor streamExecutor) {
+        this.host = host;
+        this.runner = runner;
+        this.resources = new StreamResources(
+                streamExecutor,
+                new CallerCounter(MAX_STREAMS_PER_CALLER),
+                new CallerCounter(MAX_RETAINED_BYTES_PER_CALLER));
+    }
+
+    @Override
+    public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
+        Caller caller = Caller.getCurrent();
+        return new TradeReceiver(
+                host, caller, new TradeSender((ServerCallStreamObserver<TradeResponse>) observer, caller, resources));
+    }
+
+    @Override
+    public void getLeader(GetLeaderRequest request, StreamObserver<GetLeaderResponse> observer) {
+        Statuses.respond(observer, () -> {
+            ShardReplica replica = host.requireReplica(request.getShardId());
+            ShardLeader leader = replica.findLeader();
+            return CompletableFuture.completedFuture(GetLeaderResponse.newBuilder()
+                    .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""))
+                    .setTerm(leader == null ? 0 : leader.getTerm())
+                    .build());
+        });
+    }
+
+    @Override
+    public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            Limits.checkRange("device count", request.getDeviceIdsCount(), 0, WireLimits.MAX_LOCATED_DEVICES);
+            return leader.getState().query(view -> findDevices(request, caller, view.queries()));
+        });
+    }
+
+    @Override
+    public void listDeviceEvents(ListDeviceEventsRequest request, StreamObserver<ListDeviceEventsResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            String deviceId = request.getDeviceId();
+            caller.requireDevice(deviceId);
+            long afterSequence = Limits.checkRange("after sequence", request.getAfterSequence(), 0, Long.MAX_VALUE);
+            long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
+            DeviceDetail device = Statuses.requireFound(
+                    leader.getState().query(view -> view.queries().findDevice(deviceId)), "device '" + deviceId + "'");
+            long pageSize = limit == 0 ? WireLimits.MAX_PAGE_EVENTS : Math.min(limit, WireLimits.MAX_PAGE_EVENTS);
+            long eventCount = Math.min(pageSize, device.lastEventSequence() - afterSequence);
+            ListDeviceEventsResponse.Builder response =
+                    ListDeviceEventsResponse.newBuilder().setLastSequence(device.lastEventSequence());
+            if (eventCount > 0) {
+                response.setEvents(leader.getState()
+                        .getDeviceHistory()
+                        .listEvents(deviceId, device.lastPosition(), afterSequence + 1, afterSequence + eventCount));
+            }
+            return response.build();
+        });
+    }
+
+    private static LocateDevicesResponse findDevices(
+            LocateDevicesRequest request, Caller caller, ShardQueries queries) {
+        LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder();
+        for (String deviceId : request.getDeviceIdsList()) {
+            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDevice(deviceId) : null;
+            if (detail != null) {
+                response.addDevicesBuilder()
+                        .setDeviceId(deviceId)
+                        .setFeederId(detail.device().feederId())
+                        .setNextSequence(detail.nextSequence());
+            }
+        }
+        return response.build();
+    }
+}

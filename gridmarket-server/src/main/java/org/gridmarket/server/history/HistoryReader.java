@@ -1,0 +1,130 @@
+package org.gridmarket.server.history;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and verifies one record at a time, through a window of the file. The accessors describe the record of the last
+ * {@link #seek}. It is not thread-safe. Closing it only releases the file: it can be used again.
+ */
+public final class HistoryReader implements Closeable {
+    private static final int SEQUENTIAL_READ_BYTES = 64 << 10;
+    private static final int RANDOM_READ_BYTES = 512;
+    private static final RecordKind[] KINDS = RecordKind.values();
+
+    private final History history;
+    private final int readBytes;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private long windowPosition;
+    private @Nullable FileChannel channel;
+    private long channelStartPosition;
+    private int recordOffset;
+
+    private HistoryReader(History history, int readBytes) {
+        this.history = history;
+        this.readBytes = readBytes;
+    }
+
+    /** Returns a reader for consecutive records. */
+    public static HistoryReader createSequential(History history) {
+        return new HistoryReader(history, SEQUENTIAL_READ_BYTES);
+    }
+
+    /** Returns a reader for the scattered records of a chain. */
+    public static HistoryReader createRandom(History history) {
+        return new HistoryReader(history, RANDOM_READ_BYTES);
+    }
+
+    /** Moves to the record at {@code position}, which must lie inside the history. */
+    public void seek(long position) throws IOException {
+        loadWindow(position, RecordLayout.HEADER_BYTES);
+        int recordBytes = RecordLayout.HEADER_BYTES + getPayloadLength();
+        loadWindow(position, recordBytes);
+        if (window.getInt(recordOffset)
+                != RecordLayout.computeChecksum(window.array(), recordOffset, recordBytes, position)) {
+            throw new InvalidRecordException(history.getSegment(position).file(), position);
+        }
+    }
+
+    /**
+     * Returns whether a record starts at the untrusted {@code position}, which must lie inside the history. A wrong
+     * position is told from a damaged file by reading the segment from its start.
+     */
+    public boolean isRecordPosition(long position) throws IOException {
+        try {
+            seek(position);
+            return true;
+        } catch (InvalidRecordException exception) {
+            for (long next = history.getSegment(position).startPosition(); next <= position; next = getNextPosition()) {
+                seek(next);
+            }
+            return false;
+        }
+    }
+
+    public RecordKind getKind() {
+        return KINDS[window.get(recordOffset + RecordLayout.KIND_AND_LENGTH_OFFSET)];
+    }
+
+    public long getPreviousPosition() {
+        return window.getLong(recordOffset + RecordLayout.PREVIOUS_POSITION_OFFSET);
+    }
+
+    public long getNextPosition() {
+        return windowPosition + getPayloadOffset() + getPayloadLength();
+    }
+
+    /** Returns the array that holds the payload until the next {@link #seek}. */
+    public byte[] getArray() {
+        return window.array();
+    }
+
+    public int getPayloadOffset() {
+        return recordOffset + RecordLayout.HEADER_BYTES;
+    }
+
+    public int getPayloadLength() {
+        return window.getInt(recordOffset + RecordLayout.KIND_AND_LENGTH_OFFSET) & RecordLayout.MAX_PAYLOAD_BYTES;
+    }
+
+    private void loadWindow(long position, int requiredBytes) throws IOException {
+        if (position < windowPosition || position + requiredBytes > windowPosition + window.limit()) {
+            History.Segment segment = history.getSegment(position);
+            long availableBytes = segment.endPosition() - position;
+            if (requiredBytes > availableBytes) {
+                throw new InvalidRecordException(segment.file(), position);
+            }
+            readWindow(segment, position, (int) Math.min(availableBytes, Math.max(requiredBytes, readBytes)));
+        }
+        recordOffset = (int) (position - windowPosition);
+    }
+
+    private void readWindow(History.Segment segment, long position, int length) throws IOException {
+        if (channel == null || channelStartPosition != segment.startPosition()) {
+            close();
+            channel = FileChannel.open(segment.file());
+            channelStartPosition = segment.startPosition();
+        }
+        window = window.capacity() < length
+                ? ByteBuffer.allocate(length)
+                : window.clear().limit(length);
+        windowPosition = position;
+        while (window.hasRemaining()) {
+            if (channel.read(window, position - channelStartPosition + window.position()) < 0) {
+                window.limit(0);
+                throw new InvalidRecordException(segment.file(), position);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (channel != null) {
+            channel.close();
+            channel = null;
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package org.gridmarket.server.history;
+
+/** What a history record holds. The ordinal is stored, so new constants go last. */
+public enum RecordKind {
+    /** An encoded device event. It links to the device's previous event. */
+    EVENT,
+    /** The settlement rows of one closed slot. It links to the previous settlement record. */
+    SETTLEMENT
+}

@@ -1,0 +1,81 @@
+package org.gridmarket.server.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.CommandOutcome;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.v1.UndecidedCommand;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.server.history.RecordBuffer;
+
+/** Decodes, authorizes and executes the commands of a batch. This is the only place where a server decodes them. */
+final class BatchExecutor {
+    private final MarketShard markets;
+    private final InputGuard guard;
+    private final RecordBuffer records;
+    private final ShardObserver observer;
+    private final List<UndecidedCommand> rejections = new ArrayList<>();
+    private final List<BatchOutcome.Repeat> repeats = new ArrayList<>();
+
+    BatchExecutor(MarketShard markets, InputGuard guard, RecordBuffer records, ShardObserver observer) {
+        this.markets = markets;
+        this.guard = guard;
+        this.records = records;
+        this.observer = observer;
+    }
+
+    BatchOutcome execute(ScopedCommandBatch batch) {
+        rejections.clear();
+        repeats.clear();
+        long startPosition = records.getEndPosition();
+        DeviceScope scope = new DeviceScope(batch.getDeviceIdPrefixesList());
+        CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
+        for (int index = 0; index < reader.getCount(); index++) {
+            Command command;
+            try {
+                command = reader.readNext();
+            } catch (InvalidInputException exception) {
+                reject(index, UndecidedCommand.newBuilder().setMalformed(String.valueOf(exception.getMessage())));
+                continue;
+            }
+            if (!scope.contains(command.deviceId())) {
+                reject(index, UndecidedCommand.newBuilder().setForbidden(true));
+            } else if (guard.admitNext(command, BatchExecutor::computeFingerprint)) {
+                executeCommand(index, command);
+            } else {
+                reject(index, UndecidedCommand.newBuilder().setMalformed(InputGuard.QUARANTINE_MESSAGE));
+            }
+        }
+        return new BatchOutcome(
+                reader.getCount(),
+                startPosition,
+                records.getEndPosition(),
+                List.copyOf(rejections),
+                List.copyOf(repeats));
+    }
+
+    private void executeCommand(int index, Command command) {
+        CommandOutcome outcome = markets.execute(command);
+        observer.onCommand(command, outcome);
+        if (outcome instanceof CommandOutcome.Repeated repeated) {
+            repeats.add(new BatchOutcome.Repeat(index, command, repeated.lastPosition()));
+        } else if (outcome instanceof CommandOutcome.Gap gap) {
+            reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
+        } else if (outcome instanceof CommandOutcome.UnknownDevice) {
+            reject(index, UndecidedCommand.newBuilder().setUnknownDevice(true));
+        }
+    }
+
+    private void reject(int index, UndecidedCommand.Builder rejection) {
+        rejections.add(rejection.setIndex(index).build());
+    }
+
+    private static long computeFingerprint(Command command) {
+        long hash = Hashing.combine(Hashing.hashText(command.deviceId()), command.sequence());
+        return Hashing.combine(hash, command.computeFingerprint());
+    }
+}

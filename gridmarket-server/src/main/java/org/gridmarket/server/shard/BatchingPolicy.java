@@ -1,0 +1,57 @@
+package org.gridmarket.server.shard;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses how often a leader proposes an entry and how many commands the entry holds. It is not thread-safe.
+ *
+ * <p>An entry costs messages and fsyncs whatever its size, so the interval between entries grows with the input rate.
+ * A tick waits behind the entries in flight, so their commands are limited by the measured time to apply them.
+ */
+final class BatchingPolicy {
+    static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int IN_FLIGHT_BUDGET_COUNT = 3;
+    private static final int MIN_COMMANDS_PER_ENTRY = 64;
+    private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
+
+    /** The interval reaches half its maximum at this rate. */
+    private static final double HALF_INTERVAL_INPUTS_PER_SECOND = 3000;
+
+    private static final double RATE_WINDOW_SECONDS = 0.2;
+    private static final double COST_DECAY = 0.8;
+
+    private double recentInputCount;
+    private long lastInputNanos;
+
+    // The initial figures assume code that has not been compiled yet.
+    private double recentCommandCount = 1000;
+    private double recentApplyNanos = ENTRY_BUDGET_NANOS;
+
+    void recordInputs(int count, long nowNanos) {
+        recentInputCount *= Math.exp((lastInputNanos - nowNanos) / (RATE_WINDOW_SECONDS * 1e9));
+        recentInputCount += count;
+        lastInputNanos = nowNanos;
+    }
+
+    /** Records the time that the commands of one entry took to apply. */
+    void recordCost(int commandCount, long applyNanos) {
+        recentCommandCount = recentCommandCount * COST_DECAY + commandCount;
+        recentApplyNanos = recentApplyNanos * COST_DECAY + applyNanos;
+    }
+
+    /** Returns the least time between two entries that are not full. */
+    long getIntervalNanos() {
+        double inputsPerSecond = recentInputCount / RATE_WINDOW_SECONDS;
+        return (long) (MAX_INTERVAL_NANOS * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
+    }
+
+    int getEntryCommandLimit() {
+        double affordableCount = ENTRY_BUDGET_NANOS * recentCommandCount / recentApplyNanos;
+        return (int) Math.max(MIN_COMMANDS_PER_ENTRY, Math.min(MAX_COMMANDS_PER_ENTRY, affordableCount));
+    }
+
+    int getInFlightCommandLimit() {
+        return IN_FLIGHT_BUDGET_COUNT * getEntryCommandLimit();
+    }
+}

@@ -1,0 +1,163 @@
+package org.gridmarket.server.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.replication.SnapshotSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a shard's log entries to its markets. It is deterministic, and does no I/O after loading, so live replicas,
+ * replay and audit all use it. It is not thread-safe.
+ */
+public final class EntryApplier {
+    private static final int TICKS_PER_CHECKPOINT = 4;
+    private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
+            .setLastSettlementPosition(DeviceEvent.NO_POSITION)
+            .build();
+
+    private final ShardObserver observer;
+    private final OutputCollector output;
+    private final InputGuard guard;
+    private final MarketShard markets;
+    private final BatchExecutor batchExecutor;
+    private long tickCount;
+    private long monotonicMillis;
+
+    private EntryApplier(
+            SnapshotHeader header,
+            @Nullable Iterable<ByteBuffer> chunks,
+            SkippedInputs skippedInputs,
+            ShardObserver observer) {
+        header.getSkippedInputs().getInputsList().forEach(skippedInputs::add);
+        this.observer = observer;
+        this.output = new OutputCollector(header, observer);
+        this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
+        this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
+        this.batchExecutor = new BatchExecutor(markets, guard, output.getRecords(), observer);
+        this.tickCount = header.getTickCount();
+    }
+
+    /** Loads {@code snapshot}, or for null creates the state before the first entry. */
+    public static EntryApplier load(
+            @Nullable SnapshotSource snapshot, SkippedInputs skippedInputs, ShardObserver observer) throws IOException {
+        if (snapshot == null) {
+            return new EntryApplier(INITIAL_HEADER, null, skippedInputs, observer);
+        }
+        return SnapshotFile.read(
+                snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
+    }
+
+    public static LogEntry parseEntry(long index, ByteBuffer data) throws IOException {
+        LogEntry entry = LogEntry.parseFrom(data);
+        FormatVersions.check("log entry " + index, entry.getFormatVersion(), FormatVersions.LOG_ENTRY);
+        return entry;
+    }
+
+    /** Applies one entry. After an {@link EngineFailureException} this instance must not be used again. */
+    public EntryOutcome apply(long index, long term, LogEntry entry) {
+        output.startEntry();
+        guard.startEntry(index);
+        try {
+            if (!guard.admitNext()) {
+                // No input may execute on the stamps of an earlier entry.
+                return applyInputs(index, LogEntry.getDefaultInstance());
+            }
+            markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
+            monotonicMillis = entry.getMonotonicMillis();
+            return applyInputs(index, entry);
+        } catch (RuntimeException exception) {
+            throw new EngineFailureException(index, guard.getStep(), exception);
+        }
+    }
+
+    public ShardView getView() {
+        return new ShardView(
+                markets.getQueries(),
+                monotonicMillis,
+                output.getRecords().getEndPosition(),
+                output.getLastSettlementPosition(),
+                output.getSettledBeforeMillis());
+    }
+
+    SnapshotHeader startSnapshot(Consumer<ByteBuffer> sink) {
+        markets.startSnapshot(sink);
+        return guard.addToSnapshotHeader(output.createSnapshotHeader())
+                .setFormatVersion(FormatVersions.SNAPSHOT)
+                .setTickCount(tickCount)
+                .build();
+    }
+
+    boolean continueSnapshot(int marketCount) {
+        return markets.continueSnapshot(marketCount);
+    }
+
+    private EntryOutcome applyInputs(long index, LogEntry entry) {
+        for (MessageBatch batch : entry.getMessageBatchesList()) {
+            if (guard.admitNext()) {
+                markets.deliver(MessageRouter.decodeMessages(batch));
+            }
+        }
+        List<ApplyOperationsResponse> operationResults = new ArrayList<>();
+        entry.getOperationBatchesList().forEach(batch -> operationResults.add(applyOperations(batch)));
+        if (entry.getTick() && guard.admitNext()) {
+            markets.tick();
+        }
+        long commandStartNanos = System.nanoTime();
+        List<BatchOutcome> batchOutcomes = new ArrayList<>();
+        entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
+        long commandNanos = System.nanoTime() - commandStartNanos;
+        output.finishEntry();
+        boolean isCheckpoint = entry.getTick() && ++tickCount % TICKS_PER_CHECKPOINT == 0;
+        StateHash stateHash = isCheckpoint ? computeStateHash(index) : null;
+        return new EntryOutcome(
+                output.getRecords(), output.getMessages(), operationResults, batchOutcomes, stateHash, commandNanos);
+    }
+
+    private ApplyOperationsResponse applyOperations(OperationBatch batch) {
+        ApplyOperationsResponse.Builder result = ApplyOperationsResponse.newBuilder();
+        for (ByteString bytes : batch.getOperationsList()) {
+            if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
+                return result.setError(InputGuard.QUARANTINE_MESSAGE).build();
+            }
+            try {
+                Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
+                markets.apply(operation);
+                observer.onOperation(operation);
+            } catch (InvalidInputException | InvalidProtocolBufferException exception) {
+                return result.setError(String.valueOf(exception.getMessage())).build();
+            }
+            result.setAppliedCount(result.getAppliedCount() + 1);
+        }
+        return result.build();
+    }
+
+    /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */
+    private StateHash computeStateHash(long index) {
+        List<String> marketIds = markets.getQueries().listMarketIds();
+        if (!marketIds.isEmpty() && guard.admitNext()) {
+            String marketId = marketIds.get((int) (tickCount / TICKS_PER_CHECKPOINT % marketIds.size()));
+            output.addToHash(ByteBuffer.wrap(markets.encodeMarket(marketId)));
+        }
+        return StateHash.newBuilder()
+                .setIndex(index)
+                .setHash(output.getRunningHash())
+                .build();
+    }
+}

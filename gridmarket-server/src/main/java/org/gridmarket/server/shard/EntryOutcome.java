@@ -1,0 +1,28 @@
+package org.gridmarket.server.shard;
+
+import java.util.List;
+import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.server.history.RecordBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one log entry produced. The results are in the order of the entry's batches.
+ *
+ * @param records the new history records, valid until the next entry
+ * @param stateHash the hash after this entry, if the entry is a checkpoint
+ * @param commandNanos the real time that the commands took, which sizes later entries and never enters the state
+ */
+public record EntryOutcome(
+        RecordBuffer records,
+        List<MarketMessage> messages,
+        List<ApplyOperationsResponse> operationResults,
+        List<BatchOutcome> batchOutcomes,
+        @Nullable StateHash stateHash,
+        long commandNanos) {
+
+    public int getCommandCount() {
+        return batchOutcomes.stream().mapToInt(BatchOutcome::commandCount).sum();
+    }
+}

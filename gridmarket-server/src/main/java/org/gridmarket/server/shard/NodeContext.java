@@ -1,0 +1,16 @@
+package org.gridmarket.server.shard;
+
+import java.util.concurrent.ScheduledExecutorService;
+import org.gridmarket.server.clock.ClockExchange;
+import org.gridmarket.server.clock.MarketClock;
+import org.gridmarket.server.clock.TimeSource;
+
+/** What the replicas of a node share. {@code scheduler} has one thread. */
+record NodeContext(
+        ShardRouting routing,
+        MessageRouter router,
+        MarketClock clock,
+        ClockExchange clockExchange,
+        TimeSource time,
+        ScheduledExecutorService scheduler,
+        ShardObserver observer) {}

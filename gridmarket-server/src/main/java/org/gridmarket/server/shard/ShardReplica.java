@@ -1,0 +1,204 @@
+package org.gridmarket.server.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.protocol.v1.log.StateHashReport;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.replication.SnapshotTask;
+import org.gridmarket.replication.StateMachine;
+import org.gridmarket.server.history.History;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's replica of one shard. It connects the replicated log to the markets, and is thread-safe. */
+public final class ShardReplica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+    private final int shardId;
+    private final ShardDirectory directory;
+    private final NodeContext node;
+
+    /** A future, because the log can call back before {@link ReplicationHost#openLog} has returned it. */
+    private final CompletableFuture<ReplicatedLog<Proposal>> log = new CompletableFuture<>();
+
+    private final SkippedInputs skippedInputs = new SkippedInputs();
+    private final DivergenceDetector divergenceDetector = new DivergenceDetector();
+    private final LongAdder entryCount = new LongAdder();
+    private final LongAdder commandCount = new LongAdder();
+    private final LongAdder applyNanos = new LongAdder();
+    private final LongAdder refusedCommandCount = new LongAdder();
+    private volatile @Nullable ShardState state;
+    private volatile @Nullable ShardLeader leader;
+
+    ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
+        this.shardId = shardId;
+        this.directory = directory;
+        this.node = node;
+    }
+
+    void start(ReplicationHost replication) {
+        log.complete(replication.openLog(
+                "shard-" + shardId,
+                directory.getLogDirectory(),
+                () -> node.routing().getReplicaNodeIds(shardId),
+                new LogCallbacks()));
+    }
+
+    public int getShardId() {
+        return shardId;
+    }
+
+    public ReplicatedLog<Proposal> getLog() {
+        return log.join();
+    }
+
+    /** Returns the present leadership of this replica, or null if it does not lead. */
+    public @Nullable ShardLeader findLeader() {
+        return leader;
+    }
+
+    public ShardLoad getLoad() {
+        ShardLeader currentLeader = leader;
+        ShardState currentState = state;
+        return new ShardLoad(
+                entryCount.sum(),
+                commandCount.sum(),
+                applyNanos.sum(),
+                refusedCommandCount.sum(),
+                currentLeader == null ? 0 : currentLeader.getSequencer().getQueuedCommandCount(),
+                currentState == null ? 0 : currentState.getHistory().getEndPosition());
+    }
+
+    ReplicationException createNotLeaderException() {
+        return new ReplicationException(
+                ReplicationException.Reason.NOT_LEADER, "this node does not lead shard " + shardId);
+    }
+
+    StateHashReport createHashReport() {
+        return divergenceDetector.createReport();
+    }
+
+    void compareHashes(String peerId, StateHashReport report) {
+        DivergenceDetector.Divergence divergence =
+                divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId));
+        if (divergence == null) {
+            return;
+        }
+        LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
+        if (divergence.outvoted()) {
+            divergenceDetector.reset();
+            getLog().reportCorruption("the state hash at entry " + divergence.index() + " differs from the majority's");
+        }
+    }
+
+    void close() {
+        getLog().close();
+        try {
+            closeState();
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot close the history of shard {}", shardId, exception);
+        }
+    }
+
+    private void closeState() throws IOException {
+        ShardState currentState = state;
+        if (currentState != null) {
+            currentState.close();
+        }
+    }
+
+    private final class LogCallbacks implements StateMachine<Proposal> {
+        @Override
+        public void restore(@Nullable SnapshotSource snapshot) throws IOException {
+            closeState();
+            divergenceDetector.reset();
+            skippedInputs.load(directory.getSkippedInputsFile());
+            Path historyDirectory = Files.createDirectories(directory.getHistoryDirectory());
+            if (snapshot == null) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(historyDirectory)) {
+                    for (Path file : files) {
+                        Files.delete(file);
+                    }
+                }
+            } else {
+                snapshot.restoreAppendOnlyFiles(historyDirectory);
+            }
+            EntryApplier applier = EntryApplier.load(snapshot, skippedInputs, node.observer());
+            node.clock().observeStamp(applier.getView().queries().getMarketMillis());
+            state = new ShardState(applier, new History(historyDirectory));
+        }
+
+        @Override
+        public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
+            long startNanos = System.nanoTime();
+            LogEntry entry = proposal == null ? EntryApplier.parseEntry(index, data) : proposal.entry;
+            EntryOutcome outcome = applyOrRecordFailure(index, term, entry);
+            node.clock().observeStamp(entry.getMarketMillis());
+            StateHash stateHash = outcome.stateHash();
+            if (stateHash != null) {
+                divergenceDetector.recordOwnHash(stateHash);
+            }
+            if (proposal != null) {
+                proposal.complete(outcome);
+            }
+            ShardLeader currentLeader = leader;
+            if (currentLeader != null) {
+                currentLeader.publish(index, entry, outcome);
+            }
+            entryCount.increment();
+            commandCount.add(outcome.getCommandCount());
+            applyNanos.add(System.nanoTime() - startNanos);
+        }
+
+        /** An exception from here makes the log restore the last snapshot and apply the entries after it again. */
+        private EntryOutcome applyOrRecordFailure(long index, long term, LogEntry entry) throws IOException {
+            try {
+                return Objects.requireNonNull(state).apply(index, term, entry);
+            } catch (EngineFailureException exception) {
+                LOGGER.error("Shard {} rebuilds its state without the input that failed", shardId, exception);
+                skippedInputs.add(exception.getInput());
+                skippedInputs.save(directory.getSkippedInputsFile());
+                throw exception;
+            }
+        }
+
+        @Override
+        public SnapshotTask captureSnapshot() {
+            return new SnapshotWriter(Objects.requireNonNull(state));
+        }
+
+        @Override
+        public void onLeaderStart(long term) {
+            ShardLeader newLeader =
+                    new ShardLeader(ShardReplica.this, node, Objects.requireNonNull(state), term, refusedCommandCount);
+            leader = newLeader;
+            newLeader.getSequencer().start();
+        }
+
+        @Override
+        public void onLeaderStop() {
+            ShardLeader oldLeader = leader;
+            leader = null;
+            if (oldLeader != null) {
+                oldLeader.stop();
+            }
+        }
+
+        @Override
+        public void onAppendFailed(Proposal proposal, ReplicationException cause) {
+            proposal.fail(cause);
+        }
+    }
+}

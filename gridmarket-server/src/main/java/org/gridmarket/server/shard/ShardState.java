@@ -1,0 +1,81 @@
+package org.gridmarket.server.shard;
+
+import java.io.IOException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.server.history.DeviceHistory;
+import org.gridmarket.server.history.History;
+import org.jspecify.annotations.Nullable;
+
+/** A live replica's markets and history, from one restore to the next. It is thread-safe. */
+public final class ShardState {
+    /** Taken once per entry or query. It is fair, so neither a backlog of entries nor of queries starves the other. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private final History history;
+    private final DeviceHistory deviceHistory;
+    private @Nullable EntryApplier applier;
+
+    ShardState(EntryApplier applier, History history) {
+        this.applier = applier;
+        this.history = history;
+        this.deviceHistory = new DeviceHistory(history);
+    }
+
+    public History getHistory() {
+        return history;
+    }
+
+    public DeviceHistory getDeviceHistory() {
+        return deviceHistory;
+    }
+
+    /** Runs {@code query} between two entries. It delays the shard, so it must be short and must not read the disk. */
+    public <T> T query(Function<ShardView, T> query) {
+        return callLocked(current -> query.apply(current.getView()));
+    }
+
+    <T> T callLocked(Function<EntryApplier, T> action) {
+        lock.lock();
+        try {
+            return action.apply(requireApplier());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Applies an entry and stores its events. If that fails, the state is discarded before anyone can read it. */
+    EntryOutcome apply(long index, long term, LogEntry entry) throws IOException {
+        lock.lock();
+        try {
+            EntryApplier current = requireApplier();
+            applier = null;
+            EntryOutcome outcome = current.apply(index, term, entry);
+            history.append(outcome.records());
+            applier = current;
+            return outcome;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void close() throws IOException {
+        lock.lock();
+        try {
+            applier = null;
+            history.close();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private EntryApplier requireApplier() {
+        if (applier == null) {
+            throw new ReplicationException(
+                    ReplicationException.Reason.UNAVAILABLE, "the replica is reloading its state");
+        }
+        return applier;
+    }
+}

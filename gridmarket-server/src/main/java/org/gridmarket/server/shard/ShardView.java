@@ -1,0 +1,26 @@
+package org.gridmarket.server.shard;
+
+import java.util.List;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementRow;
+
+/**
+ * A shard between two entries.
+ *
+ * @param monotonicMillis the monotonic stamp of the last entry
+ * @param historyPosition the end of the history
+ * @param lastSettlementPosition the newest of the history's settlement records, which cover the slots that start before
+ *     {@code settledBeforeMillis}
+ */
+public record ShardView(
+        ShardQueries queries,
+        long monotonicMillis,
+        long historyPosition,
+        long lastSettlementPosition,
+        long settledBeforeMillis) {
+
+    /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
+    public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {
+        return queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis);
+    }
+}

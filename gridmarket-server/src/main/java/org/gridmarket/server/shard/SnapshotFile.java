@@ -1,0 +1,67 @@
+package org.gridmarket.server.shard;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+
+/**
+ * The state file of a snapshot: length-prefixed chunks, of which the first is the {@link SnapshotHeader} and the last
+ * is empty. The log checksums the file as a whole.
+ */
+final class SnapshotFile {
+    private static final String NAME = "markets";
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private SnapshotFile() {}
+
+    /** Supplies the markets' chunks, then an empty array. */
+    @FunctionalInterface
+    interface ChunkSource {
+        byte[] takeChunk() throws IOException;
+    }
+
+    static void write(Path directory, SnapshotHeader header, ChunkSource chunks) throws IOException {
+        try (DataOutputStream output = new DataOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(directory.resolve(NAME)), BUFFER_BYTES))) {
+            for (byte[] chunk = header.toByteArray(); chunk.length > 0; chunk = chunks.takeChunk()) {
+                output.writeInt(chunk.length);
+                output.write(chunk);
+            }
+            output.writeInt(0);
+        }
+    }
+
+    /** Streams the file to {@code loader}, which may iterate over the chunks once. */
+    @SuppressWarnings("StreamToIterable")
+    static <T> T read(Path directory, BiFunction<SnapshotHeader, Iterable<ByteBuffer>, T> loader) throws IOException {
+        Path file = directory.resolve(NAME);
+        try (DataInputStream input =
+                new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+            SnapshotHeader header = SnapshotHeader.parseFrom(readChunk(input));
+            FormatVersions.check(file.toString(), header.getFormatVersion(), FormatVersions.SNAPSHOT);
+            return loader.apply(
+                    header, Stream.generate(() -> readChunk(input)).takeWhile(ByteBuffer::hasRemaining)::iterator);
+        } catch (UncheckedIOException exception) {
+            throw new IOException("cannot read snapshot " + file, exception);
+        }
+    }
+
+    private static ByteBuffer readChunk(DataInputStream input) {
+        try {
+            byte[] chunk = new byte[input.readInt()];
+            input.readFully(chunk);
+            return ByteBuffer.wrap(chunk);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}
