@@ -2,23 +2,70 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.storage.DirectoryLock;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.LogRecord;
+import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.storage.ReplicaStorage;
 
 /** Offline operations on the directory of a stopped replica. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ReplicaDirectories {
     private ReplicaDirectories() {}
 
-    /** Creates the replica of a new group in a missing or empty directory. Call it once for each of {@code members}. */
+    /**
+     * Creates the replica of a new group. Call it once for each of {@code members}. If the group already exists on other
+     * nodes, the result is merely a replica with an old disk, which catches up.
+     *
+     * @throws IOException if {@code directory} already holds a replica
+     */
     public static void format(Path directory, String nodeId, Set<String> members) throws IOException {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!members.contains(nodeId)) {
+            throw new IllegalArgumentException("members " + members + " must include nodeId " + nodeId);
+        }
+        try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
+            if (ReplicaStorage.hasReplica(directory)) {
+                throw new IOException(directory + " already holds a replica");
+            }
+            appendMembership(directory, nodeId, members, term -> 1);
+        }
     }
 
     /**
      * Recovers from a lost majority: makes this replica the only member of its group, with the log that it has. Start
-     * it, then add empty replicas with {@link ReplicatedLog#changeMembers}. Entries that it lacks are lost.
+     * it, then add replicas with {@link ReplicatedLog#changeMembers}. Entries that it lacks are lost. Call it on one
+     * replica only, while the others are stopped; when they return, they quarantine their data.
      */
     public static void forceRecovery(Path directory) throws IOException {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!ReplicaStorage.hasReplica(directory) || isEmpty(directory)) {
+            throw new IOException(directory + " holds no log to recover from");
+        }
+        try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
+            String nodeId = ReplicaStorage.readNodeId(directory);
+            appendMembership(directory, nodeId, Set.of(nodeId), RecoveryEpochs::getFirstTermOfNextEpoch);
+        }
+    }
+
+    private static boolean isEmpty(Path directory) throws IOException {
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            return storage.getLastPosition().equals(LogPosition.EMPTY);
+        }
+    }
+
+    private static void appendMembership(
+            Path directory, String nodeId, Set<String> members, LongUnaryOperator advanceTerm) throws IOException {
+        try (ReplicaStorage storage = ReplicaStorage.open(directory, nodeId, ReplicaStorage.MAX_SEGMENT_BYTES)) {
+            LogPosition position = new LogPosition(
+                    advanceTerm.applyAsLong(storage.getTerm()),
+                    storage.getLastPosition().index() + 1);
+            GroupMembership membership = GroupMembership.newBuilder()
+                    .addAllMembers(new TreeSet<>(members))
+                    .build();
+            storage.log().appendRecords(List.of(LogRecord.ofMembership(position, membership)));
+        }
     }
 }

@@ -1,14 +1,47 @@
 package org.gridmarket.replication;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.gridmarket.replication.proto.ProbeRequest;
+import org.gridmarket.replication.proto.SnapshotReadRequest;
+import org.gridmarket.replication.raft.RaftMessages;
+import org.gridmarket.replication.raft.RaftNode;
+import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 
 /** Runs the replicas of one node over its transport. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ReplicationHost implements AutoCloseable {
-    public ReplicationHost(NodeTransport transport, ReplicationOptions options) {}
+    private static final int MAX_CONCURRENT_PEER_READS = 64;
+
+    private final NodeTransport transport;
+    private final ReplicationOptions options;
+    private final Map<String, Replica<?>> replicas = new ConcurrentHashMap<>();
+    private final Semaphore peerReadPermits = new Semaphore(MAX_CONCURRENT_PEER_READS);
+    /** Bounded by {@link #peerReadPermits} plus a few snapshot tasks for each replica. It has no threads when idle. */
+    private final ExecutorService workers =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("replication-worker", true));
+
+    public ReplicationHost(NodeTransport transport, ReplicationOptions options) {
+        this.transport = transport;
+        this.options = options;
+        transport.setRequestHandler(ChannelType.RAFT, this::handleRaftRequest);
+        transport.setRequestHandler(
+                ChannelType.REJOIN, (senderId, payload) -> handleProbe(ProbeRequest.parseFrom(payload)));
+        transport.setRequestHandler(
+                ChannelType.SNAPSHOT,
+                (senderId, payload) -> handleSnapshotRead(SnapshotReadRequest.parseFrom(payload)));
+    }
 
     /**
      * Starts a replica in the background and returns at once, so callbacks can arrive before this method returns. A
@@ -18,15 +51,67 @@ public final class ReplicationHost implements AutoCloseable {
      * @param directory used by the log alone
      * @param memberHint the group's members as far as the caller knows; polled while the replica probes its peers
      */
-    public <C> ReplicatedLog<C> openLog(
+    public synchronized <C> ReplicatedLog<C> openLog(
             String groupId,
             Path directory,
             Supplier<? extends Collection<String>> memberHint,
             StateMachine<C> stateMachine) {
-        throw new UnsupportedOperationException("not implemented yet");
+        if (!groupId.matches("[A-Za-z][A-Za-z0-9_-]*")) {
+            throw new IllegalArgumentException(
+                    "groupId must be a letter followed by letters, digits, hyphens or underscores, but is '" + groupId
+                            + "'");
+        }
+        if (workers.isShutdown()) {
+            throw new IllegalStateException("cannot open group " + groupId + ": the host is closed");
+        }
+        ReplicaConfig<C> config =
+                new ReplicaConfig<>(groupId, directory, memberHint, stateMachine, transport, options, workers);
+        Replica<C> replica = new Replica<>(config, closed -> replicas.remove(groupId, closed));
+        if (replicas.putIfAbsent(groupId, replica) != null) {
+            throw new IllegalStateException("group " + groupId + " is already open");
+        }
+        replica.start();
+        return replica;
+    }
+
+    private CompletableFuture<ByteString> handleRaftRequest(String senderId, ByteString payload) throws IOException {
+        Message request = RaftMessages.decode(payload);
+        return getReplica(RaftMessages.getGroupId(request)).requireNode().handleRaftRequest(senderId, request);
+    }
+
+    private CompletableFuture<ByteString> handleProbe(ProbeRequest request) throws IOException {
+        Replica<?> replica = getReplica(request.getGroupId());
+        return submitPeerRead(() -> replica.createReport().toBuilder()
+                .setNonce(request.getNonce())
+                .build()
+                .toByteString());
+    }
+
+    private CompletableFuture<ByteString> handleSnapshotRead(SnapshotReadRequest request) throws IOException {
+        RaftNode<?> node = getReplica(request.getGroupId()).requireNode();
+        return submitPeerRead(() -> node.readSnapshot(request));
+    }
+
+    private CompletableFuture<ByteString> submitPeerRead(Supplier<ByteString> blockingRead) throws IOException {
+        if (!peerReadPermits.tryAcquire()) {
+            throw new IOException(MAX_CONCURRENT_PEER_READS + " probes and snapshot reads are already in progress");
+        }
+        return CompletableFuture.supplyAsync(blockingRead, workers)
+                .whenComplete((response, error) -> peerReadPermits.release());
+    }
+
+    private Replica<?> getReplica(String groupId) throws IOException {
+        Replica<?> replica = replicas.get(groupId);
+        if (replica == null) {
+            throw new IOException("group " + groupId + " is not open");
+        }
+        return replica;
     }
 
     /** Closes every open log, but not the transport. */
     @Override
-    public void close() {}
+    public synchronized void close() {
+        replicas.values().forEach(Replica::close);
+        workers.shutdown();
+    }
 }

@@ -13,7 +13,7 @@ import java.time.Duration;
 public record ReplicationOptions(
         Duration electionTimeout, long snapshotLogBytes, long snapshotEntryCount, Duration archiveRetention) {
     public static final ReplicationOptions DEFAULTS =
-            new ReplicationOptions(Duration.ofMillis(800), 128L << 20, 50_000, Duration.ofDays(7));
+            new ReplicationOptions(Duration.ofSeconds(1), 128L << 20, 50_000, Duration.ofDays(7));
 
     public ReplicationOptions {
         requirePositive("electionTimeout", electionTimeout.toMillis());

@@ -51,7 +51,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (sslHandler != null) {
             channel.pipeline().addLast(sslHandler);
         }
-        int maxFrameBytes = Frame.HEADER_BYTES + NodeTransport.MAX_PAYLOAD_BYTES;
+        int maxFrameBytes = Frame.OVERHEAD_BYTES + NodeTransport.MAX_PAYLOAD_BYTES;
         channel.pipeline()
                 .addLast(new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES), this);
     }

@@ -5,10 +5,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.util.zip.CRC32C;
 
-/** The unit on the wire: a 32-bit length, the kind, the channel type, a 64-bit request id and the payload. */
+/** The unit on the wire: a 32-bit length, the kind, the channel type, a 64-bit request id, the payload and a CRC32C. */
 record Frame(Kind kind, ChannelType channelType, long requestId, ByteString payload) {
-    static final int HEADER_BYTES = Integer.BYTES + 2 + Long.BYTES;
+    static final int OVERHEAD_BYTES = Integer.BYTES + 2 + Long.BYTES + Integer.BYTES;
 
     private static final Kind[] KINDS = Kind.values();
     private static final ChannelType[] CHANNEL_TYPES = ChannelType.values();
@@ -31,6 +32,11 @@ record Frame(Kind kind, ChannelType channelType, long requestId, ByteString payl
 
     /** Decodes a frame whose length prefix was removed. */
     static Frame decode(ByteBuf buffer) throws IOException {
+        int checksumIndex = buffer.writerIndex() - Integer.BYTES;
+        int expectedChecksum = buffer.getInt(checksumIndex);
+        if (computeChecksum(buffer.writerIndex(checksumIndex), buffer.readerIndex()) != expectedChecksum) {
+            throw new IOException("frame checksum mismatch");
+        }
         int kind = buffer.readUnsignedByte();
         int channelType = buffer.readUnsignedByte();
         if (kind >= KINDS.length || channelType >= CHANNEL_TYPES.length) {
@@ -42,14 +48,22 @@ record Frame(Kind kind, ChannelType channelType, long requestId, ByteString payl
     }
 
     int getSizeBytes() {
-        return HEADER_BYTES + payload.size();
+        return OVERHEAD_BYTES + payload.size();
     }
 
+    /** Encodes this frame into an empty buffer. */
     void encode(ByteBuf buffer) {
         buffer.writeInt(getSizeBytes() - Integer.BYTES)
                 .writeByte(kind.ordinal())
                 .writeByte(channelType.ordinal())
                 .writeLong(requestId);
         payload.asReadOnlyByteBufferList().forEach(buffer::writeBytes);
+        buffer.writeInt(computeChecksum(buffer, Integer.BYTES));
+    }
+
+    private static int computeChecksum(ByteBuf buffer, int startIndex) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.nioBuffer(startIndex, buffer.writerIndex() - startIndex));
+        return (int) checksum.getValue();
     }
 }

@@ -1,0 +1,250 @@
+package org.gridmarket.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.raft.RaftNode;
+import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.rejoin.PeerProber;
+import org.gridmarket.replication.rejoin.RejoinGate;
+import org.gridmarket.replication.rejoin.RejoinTarget;
+import org.gridmarket.replication.rejoin.ReportSet;
+import org.gridmarket.replication.storage.CorruptDataException;
+import org.gridmarket.replication.storage.DirectoryLock;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.Memberships;
+import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.storage.ReplicaStorage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a replica: it loads the storage, probes the peers, and runs Raft until a failure or a close. Every run
+ * passes the rejoin gate, because a failed write can lose data just as a replaced disk does.
+ */
+final class ReplicaRun<C> {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
+    private static final long PROBE_INTERVAL_MILLIS = 100;
+    private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
+
+    private final ReplicaConfig<C> config;
+    private final String nodeId;
+    private final CompletableFuture<Throwable> termination = new CompletableFuture<>();
+
+    /** While set, the directory holds damaged data, which is neither opened nor reported to peers. */
+    private @Nullable CorruptDataException damage;
+
+    private volatile @Nullable ReplicaStorage storage;
+    private volatile @Nullable RaftNode<C> node;
+    private volatile boolean overrideRequested;
+    private volatile List<String> missingMembers = List.of();
+    private volatile String waitingFor = "its log to load";
+
+    ReplicaRun(ReplicaConfig<C> config, @Nullable CorruptDataException damage) {
+        this.config = config;
+        this.nodeId = config.transport().getNodeId();
+        this.damage = damage;
+    }
+
+    /** Blocks until the run ends, and returns the cause. */
+    Throwable execute() {
+        try (DirectoryLock lock = DirectoryLock.acquire(config.directory());
+                Closeable storageCloser = this::closeStorage) {
+            loadStorage();
+            RejoinTarget target = waitForReports();
+            if (target != null) {
+                runRaft(prepareStorage(target), target);
+            }
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            terminate(e);
+        }
+        return termination.join();
+    }
+
+    void terminate(Throwable cause) {
+        termination.complete(cause);
+    }
+
+    void overrideRejoinGate() {
+        overrideRequested = true;
+    }
+
+    /** After {@link #execute}, returns the damage that the next run must repair. */
+    @Nullable
+    CorruptDataException getDamage() {
+        return termination.join() instanceof CorruptDataException cause ? cause : damage;
+    }
+
+    /** Returns null unless Raft is running. */
+    @Nullable
+    RaftNode<C> getNode() {
+        return termination.isDone() ? null : node;
+    }
+
+    private void loadStorage() throws IOException {
+        try {
+            if (damage == null) {
+                openStorage();
+            }
+        } catch (CorruptDataException e) {
+            LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
+            damage = e;
+        }
+    }
+
+    private ReplicaStorage openStorage() throws IOException {
+        long segmentBytes = Math.min(
+                ReplicaStorage.MAX_SEGMENT_BYTES, config.options().snapshotLogBytes() / MIN_SEGMENTS_PER_SNAPSHOT);
+        ReplicaStorage opened = ReplicaStorage.open(config.directory(), nodeId, segmentBytes);
+        storage = opened;
+        return opened;
+    }
+
+    private void closeStorage() throws IOException {
+        if (storage != null) {
+            storage.close();
+        }
+    }
+
+    /** Returns null if the run ended first. */
+    private @Nullable RejoinTarget waitForReports() {
+        PeerProber prober = new PeerProber(config.transport(), config.groupId());
+        ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
+        do {
+            if (probePeers(prober, reports)) {
+                return reports.computeTarget();
+            }
+            missingMembers = reports.listMissingMembers();
+            waitingFor = reports.describeWait() + (damage == null ? "" : ", to repair " + damage.getMessage());
+        } while (!waitForTermination(PROBE_INTERVAL_MILLIS));
+        return null;
+    }
+
+    /** Runs one round of probes, and returns whether the replica may proceed with {@code reports}. */
+    private boolean probePeers(PeerProber prober, ReportSet reports) {
+        boolean isOverridden = overrideRequested;
+        List<String> probedMembers;
+        do {
+            probedMembers = reports.listMembers();
+            prober.collectReports(reports, config.memberHint().get(), termination);
+        } while (!reports.listMembers().equals(probedMembers));
+        if (termination.isDone() || probedMembers.isEmpty()) {
+            return false;
+        }
+        if (isOverridden) {
+            overrideRequested = false;
+            LOG.warn(
+                    "Group {} rejoins by operator override, without reports from {}",
+                    config.groupId(),
+                    reports.listMissingMembers());
+        }
+        return isOverridden || reports.isSufficient();
+    }
+
+    private ReplicaStorage prepareStorage(RejoinTarget target) throws IOException {
+        ReplicaStorage prepared = storage;
+        if (prepared == null || isAbandoned(prepared.getLastPosition(), target)) {
+            LOG.warn("Quarantining the data in {}; the replica recovers from its peers", config.directory());
+            closeStorage();
+            ReplicaStorage.quarantineData(config.directory());
+            damage = null;
+            prepared = openStorage();
+        }
+        // A recorded vote for itself makes the replica refuse every candidate of that term.
+        prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
+        return prepared;
+    }
+
+    private static boolean isAbandoned(LogPosition lastPosition, RejoinTarget target) {
+        return lastPosition.index() > 0
+                && RecoveryEpochs.isInLaterEpoch(target.position().term(), lastPosition.term());
+    }
+
+    private void runRaft(ReplicaStorage prepared, RejoinTarget target) throws InterruptedException {
+        missingMembers = List.of();
+        waitingFor = "its snapshot to load";
+        RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
+        ReplicaContext context = new ReplicaContext(
+                config.groupId(), config.transport(), config.options(), config.workers(), prepared, termination);
+        RaftNode<C> raftNode = new RaftNode<>(context, gate, config.stateMachine());
+        try {
+            raftNode.start();
+            node = raftNode;
+            monitorCatchUp(raftNode, gate);
+            termination.join();
+        } catch (IOException | RuntimeException | Error e) {
+            terminate(e);
+        } finally {
+            raftNode.stop();
+            node = null;
+        }
+    }
+
+    /** Probes again while there is no leader, because the log that set the target may no longer exist. */
+    private void monitorCatchUp(RaftNode<C> raftNode, RejoinGate gate) {
+        while (!waitForTermination(config.options().electionTimeout().toMillis()) && !gate.isOpen()) {
+            ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
+            if (raftNode.getLeaderId() != null) {
+                overrideRequested = false;
+            } else if (probePeers(new PeerProber(config.transport(), config.groupId()), reports)) {
+                gate.lowerTarget(reports.computeTarget().position());
+            }
+        }
+    }
+
+    private boolean waitForTermination(long timeoutMillis) {
+        try {
+            termination.get(timeoutMillis, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            return false;
+        } catch (InterruptedException | ExecutionException e) {
+            terminate(e);
+        }
+        return true;
+    }
+
+    /** A replica reports while it probes and after it has failed, but not while its data is unloaded or damaged. */
+    ProbeReport createReport() {
+        RaftNode<C> raftNode = node;
+        if (storage == null || termination.getNow(null) instanceof CorruptDataException) {
+            throw new IllegalStateException("the replica of group " + config.groupId() + " has no readable log");
+        }
+        return raftNode != null ? raftNode.createReport() : ReportSet.createReport(storage);
+    }
+
+    ReplicaStatus getStatus() {
+        RaftNode<C> raftNode = getNode();
+        try {
+            return raftNode != null ? raftNode.getStatus() : getStoppedStatus(false);
+        } catch (IllegalStateException stoppedMeanwhile) {
+            return getStoppedStatus(false);
+        }
+    }
+
+    ReplicaStatus getStoppedStatus(boolean closed) {
+        ReplicaStorage loaded = storage;
+        ProbeReport report = ReportSet.createReport(loaded);
+        ReplicaStatus.State openState = termination.isDone() ? ReplicaStatus.State.FAILED : ReplicaStatus.State.PROBING;
+        return new ReplicaStatus(
+                config.groupId(),
+                closed ? ReplicaStatus.State.CLOSED : openState,
+                report.getTerm(),
+                null,
+                Memberships.listMembers(report.getMembership()),
+                missingMembers,
+                report.getLastLogIndex(),
+                0,
+                loaded == null ? 0 : loaded.snapshots().getLatestPosition().index(),
+                closed ? "" : describeWait());
+    }
+
+    String describeWait() {
+        return termination.isDone() ? "a restart after " + termination.join() : waitingFor;
+    }
+}

@@ -1,0 +1,192 @@
+package org.gridmarket.replication.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.rejoin.RejoinGate;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.transport.ChannelType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one replica's Raft messages in both directions, and enforces the rejoin gate on them. Requests and responses
+ * are handled in arrival order on one thread, because the library's handlers can block and the event loop must not.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Both outcomes of each future reach a callback.
+final class RaftEndpoint {
+    private static final int MAX_QUEUED_REQUESTS = 256;
+
+    private record LeaderContact(String leaderId, long receivedNanos) {}
+
+    private final ReplicaContext context;
+    private final NodeImpl node;
+    private final RejoinGate gate;
+    private final Semaphore requestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
+    /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
+    private final ExecutorService executor;
+
+    private volatile @Nullable LeaderContact leaderContact;
+
+    RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
+        this.context = context;
+        this.node = node;
+        this.gate = gate;
+        this.executor = Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-" + context.groupId(), true));
+    }
+
+    /** Returns this node if it leads, or else the leader that was heard within the election timeout. Takes no lock. */
+    @Nullable
+    String getLeaderId() {
+        if (node.isLeader(false)) {
+            return context.transport().getNodeId();
+        }
+        LeaderContact contact = leaderContact;
+        long timeoutNanos = context.options().electionTimeout().toNanos();
+        return contact != null && System.nanoTime() - contact.receivedNanos() < timeoutNanos
+                ? contact.leaderId()
+                : null;
+    }
+
+    void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
+        CompletableFuture<ByteString> response = request instanceof RequestVoteRequest && !gate.isOpen()
+                ? CompletableFuture.failedFuture(new IOException("cannot campaign before catching up"))
+                : context.transport().sendRequest(peerId, ChannelType.RAFT, RaftMessages.encode(request), timeout);
+        response.whenCompleteAsync(
+                (payload, error) -> {
+                    try {
+                        callback.complete(error == null ? RaftMessages.decode(payload) : null, error);
+                    } catch (IOException e) {
+                        callback.complete(null, e);
+                    }
+                },
+                executor);
+    }
+
+    CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
+        if (!requestPermits.tryAcquire()) {
+            throw new IOException("group " + context.groupId() + " has " + MAX_QUEUED_REQUESTS + " queued requests");
+        }
+        CompletableFuture<ByteString> response = new CompletableFuture<>();
+        // The library's handler blocks until a snapshot is downloaded, and heartbeats must pass meanwhile.
+        Executor handlerExecutor = request instanceof InstallSnapshotRequest ? context.workers() : executor;
+        handlerExecutor.execute(() -> {
+            try {
+                context.requireRunning();
+                RpcRequestClosure done = new RpcRequestClosure(new Responder(context, response));
+                Message immediateResponse = dispatchRequest(senderId, request, done);
+                if (immediateResponse != null) {
+                    done.sendResponse(immediateResponse);
+                }
+            } catch (IOException | RuntimeException e) {
+                response.completeExceptionally(e);
+            } finally {
+                requestPermits.release();
+            }
+        });
+        return response;
+    }
+
+    /** Returns the response, or null if the library will pass it to {@code done}. */
+    private @Nullable Message dispatchRequest(String senderId, Message request, RpcRequestClosure done)
+            throws IOException {
+        if (request instanceof AppendEntriesRequest append) {
+            recordLeaderContact(senderId, append.getTerm());
+            return node.handleAppendEntriesRequest(append, done);
+        } else if (request instanceof InstallSnapshotRequest install) {
+            recordLeaderContact(senderId, install.getTerm());
+            return node.handleInstallSnapshot(install, done);
+        } else if (request instanceof RequestVoteRequest vote) {
+            requireGate(gate.allowsVote(
+                    new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()), getLeaderId() != null));
+            return vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+        } else if (request instanceof TimeoutNowRequest timeoutNow) {
+            requireGate(gate.isOpen());
+            return node.handleTimeoutNowRequest(timeoutNow, done);
+        } else if (request instanceof ReadIndexRequest readIndex) {
+            handleReadIndex(readIndex, done);
+            return null;
+        }
+        throw new IOException(request.getClass().getSimpleName() + " is not a request");
+    }
+
+    private static void requireGate(boolean isAllowed) throws IOException {
+        if (!isAllowed) {
+            throw new IOException("refused by the rejoin gate: the replica has not caught up");
+        }
+    }
+
+    private void recordLeaderContact(String senderId, long term) throws IOException {
+        long currentTerm = context.storage().vote().getState().getTerm();
+        if (RecoveryEpochs.isInLaterEpoch(term, currentTerm)) {
+            // The restart probes the peers again, and quarantines the log from before the recovery.
+            context.termination().complete(new IOException("node " + senderId + " leads after a forced recovery"));
+            context.requireRunning();
+        }
+        if (term >= currentTerm) {
+            leaderContact = new LeaderContact(senderId, System.nanoTime());
+        }
+    }
+
+    private void handleReadIndex(ReadIndexRequest request, RpcRequestClosure done) {
+        node.handleReadIndexRequest(request, new RpcResponseClosureAdapter<>() {
+            @Override
+            public void run(Status status) {
+                if (status.isOk()) {
+                    done.sendResponse(getResponse());
+                } else {
+                    done.run(status);
+                }
+            }
+        });
+    }
+
+    /** Waits for the queued handlers, so that none touches the storage afterwards. */
+    void close() throws InterruptedException {
+        executor.shutdown();
+        executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+    }
+
+    /** Sends no response after a storage failure, because the library ignores some failed writes of the term. */
+    private record Responder(ReplicaContext context, CompletableFuture<ByteString> response) implements RpcContext {
+        @Override
+        public void sendResponse(Object message) {
+            try {
+                context.requireRunning();
+                response.complete(RaftMessages.encode((Message) message));
+            } catch (IOException e) {
+                response.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public @Nullable Connection getConnection() {
+            return null;
+        }
+
+        @Override
+        public @Nullable String getRemoteAddress() {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package org.gridmarket.replication.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.proto.SnapshotReadRequest;
+import org.gridmarket.replication.rejoin.PeerProber;
+import org.gridmarket.replication.rejoin.RejoinGate;
+import org.gridmarket.replication.rejoin.ReportSet;
+import org.gridmarket.replication.storage.Memberships;
+import org.gridmarket.replication.storage.ReplicaStorage;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the library's Raft node. It is never restarted: a replica creates another after a failure. */
+public final class RaftNode<C> {
+    private static final long READ_BARRIER_TIMEOUT_MILLIS = 5_000;
+    private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ReplicaContext context;
+    private final RejoinGate gate;
+    private final StateMachine<C> stateMachine;
+    private final NodeImpl node;
+    private final RaftEndpoint endpoint;
+    private final PendingAppends<C> pendingAppends;
+    private final StateMachineDriver<C> driver;
+
+    public RaftNode(ReplicaContext context, RejoinGate gate, StateMachine<C> stateMachine) {
+        this.context = context;
+        this.gate = gate;
+        this.stateMachine = stateMachine;
+        this.node = new NodeImpl(
+                context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
+        this.endpoint = new RaftEndpoint(context, node, gate);
+        this.pendingAppends = new PendingAppends<>(stateMachine);
+        this.driver = new StateMachineDriver<>(context, node, stateMachine, pendingAppends);
+    }
+
+    /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
+    public void start() throws IOException {
+        if (context.storage().snapshots().getLatest() == null) {
+            stateMachine.restore(null);
+        }
+        NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+        if (!node.init(RaftSettings.createNodeOptions(context, endpoint, driver))) {
+            throw new IOException("cannot start Raft for group " + context.groupId());
+        }
+        // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
+        NodeManager.getInstance().remove(node);
+    }
+
+    public void stop() throws InterruptedException {
+        node.shutdown();
+        node.join();
+        endpoint.close();
+        pendingAppends.close();
+    }
+
+    public void append(ByteBuffer data, long expectedTerm, C appendContext) {
+        Closure callback;
+        try {
+            callback = pendingAppends.registerAppend(appendContext, data.remaining());
+        } catch (ReplicationException e) {
+            stateMachine.onAppendFailed(appendContext, e);
+            return;
+        }
+        try {
+            // The library takes -1 as "any term", and no leader has term 0.
+            node.apply(new Task(data.slice(), callback, Math.max(0, expectedTerm)));
+        } catch (RuntimeException shuttingDown) {
+            pendingAppends.failAppend(callback, PendingAppends.createStoppedException());
+        }
+    }
+
+    public CompletableFuture<Long> requestReadBarrier() {
+        if (!gate.isOpen()) {
+            throw new ReplicationException(ReplicationException.Reason.UNAVAILABLE, "the replica is catching up");
+        }
+        CompletableFuture<Long> barrier = new CompletableFuture<>();
+        node.readIndex(new byte[0], new ReadIndexClosure(READ_BARRIER_TIMEOUT_MILLIS) {
+            @Override
+            public void run(Status status, long index, byte[] requestContext) {
+                if (status.isOk()) {
+                    barrier.complete(index);
+                } else {
+                    barrier.completeExceptionally(RaftConversions.toException(status));
+                }
+            }
+        });
+        return barrier;
+    }
+
+    /** Asks the target first, because appends fail from the start of a transfer until the new leader has applied its log. */
+    public CompletableFuture<Void> transferLeadership(String nodeId) {
+        if (!driver.isLeading()) {
+            throw new ReplicationException(ReplicationException.Reason.NOT_LEADER, "the replica is not the leader");
+        }
+        if (nodeId.equals(context.transport().getNodeId())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long minAppliedIndex = context.storage().getLastPosition().index() - RaftSettings.MAX_CAUGHT_UP_LAG;
+        return new PeerProber(context.transport(), context.groupId())
+                .requestReport(nodeId)
+                .thenAcceptAsync(
+                        report -> {
+                            if (!report.getRejoined() || report.getAppliedIndex() < minAppliedIndex) {
+                                throw new ReplicationException(
+                                        ReplicationException.Reason.BUSY, "node " + nodeId + " has not caught up");
+                            }
+                            Status status = node.transferLeadershipTo(RaftConversions.toPeerId(nodeId));
+                            if (!status.isOk()) {
+                                throw RaftConversions.toException(status);
+                            }
+                        },
+                        context.workers());
+    }
+
+    public CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        node.changePeers(
+                new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds))),
+                RaftConversions.toClosure(result));
+        return result;
+    }
+
+    public CompletableFuture<Void> takeSnapshot() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        context.workers().execute(() -> node.snapshot(RaftConversions.toClosure(result)));
+        return result;
+    }
+
+    public CompletableFuture<ByteString> handleRaftRequest(String senderId, Message request) throws IOException {
+        return endpoint.handleRequest(senderId, request);
+    }
+
+    /** Blocks on the disk. */
+    public ByteString readSnapshot(SnapshotReadRequest request) {
+        return SnapshotTransfer.serveRead(context, request);
+    }
+
+    /**
+     * Reports once the entries now in memory are durable. The prober may have acknowledged one of them before it
+     * restarted, and a leader still counts that acknowledgment.
+     */
+    public ProbeReport createReport() {
+        long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT_NANOS;
+        long lastIndex = node.getLastLogIndex();
+        while (context.storage().getLastPosition().index() < Math.min(lastIndex, node.getLastLogIndex())) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("log index " + lastIndex + " is not durable yet");
+            }
+            LockSupport.parkNanos(FLUSH_POLL_NANOS);
+        }
+        boolean rejoined = gate.isOpen();
+        return ReportSet.createReport(context.storage()).toBuilder()
+                .setRejoined(rejoined)
+                .setAppliedIndex(node.getLastAppliedLogIndex())
+                .build();
+    }
+
+    public @Nullable String getLeaderId() {
+        return endpoint.getLeaderId();
+    }
+
+    /** Throws {@link IllegalStateException} if the node has stopped. */
+    public ReplicaStatus getStatus() {
+        ReplicaStorage storage = context.storage();
+        List<String> members = Memberships.listMembers(storage.getMembership());
+        ReplicaStatus.State state = getState();
+        String leaderId = getLeaderId();
+        return new ReplicaStatus(
+                context.groupId(),
+                state,
+                storage.getTerm(),
+                leaderId,
+                members,
+                listUnresponsiveFollowers(),
+                storage.getLastPosition().index(),
+                node.getLastAppliedLogIndex(),
+                storage.snapshots().getLatestPosition().index(),
+                describeWait(state, members, leaderId));
+    }
+
+    private ReplicaStatus.State getState() {
+        if (!gate.isOpen()) {
+            return ReplicaStatus.State.CATCHING_UP;
+        }
+        return driver.isLeading() && node.isLeader(false) ? ReplicaStatus.State.LEADER : ReplicaStatus.State.FOLLOWER;
+    }
+
+    private List<String> listUnresponsiveFollowers() {
+        try {
+            List<PeerId> alivePeers = node.listAlivePeers();
+            return node.listPeers().stream()
+                    .filter(peer -> !alivePeers.contains(peer))
+                    .map(RaftConversions::toNodeId)
+                    .toList();
+        } catch (IllegalStateException notLeader) {
+            return List.of();
+        }
+    }
+
+    private String describeWait(ReplicaStatus.State state, List<String> members, @Nullable String leaderId) {
+        if (!members.contains(context.transport().getNodeId()) && leaderId == null) {
+            return "a leader to send the log or to add this node to the group";
+        }
+        if (state == ReplicaStatus.State.CATCHING_UP) {
+            return "the log up to index " + gate.getTarget().index() + " of term "
+                    + gate.getTarget().term();
+        }
+        return leaderId == null ? "a majority of " + members + " to elect a leader" : "";
+    }
+}

@@ -1,0 +1,45 @@
+package org.gridmarket.replication.raft;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.gridmarket.replication.ReplicationOptions;
+import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.transport.NodeTransport;
+
+/**
+ * What the parts of a replica share for one run, from its start to its failure or close.
+ *
+ * @param workers runs blocking work, such as writing and copying snapshots
+ * @param termination completes with the cause that ends the run
+ */
+public record ReplicaContext(
+        String groupId,
+        NodeTransport transport,
+        ReplicationOptions options,
+        Executor workers,
+        ReplicaStorage storage,
+        CompletableFuture<Throwable> termination) {
+    /** An action whose failure stops the replica. */
+    @FunctionalInterface
+    interface CriticalAction {
+        void run() throws IOException;
+    }
+
+    /** Runs {@code action} and returns whether it succeeded. If not, the replica stops responding at once. */
+    boolean runOrFail(CriticalAction action) {
+        try {
+            action.run();
+            return true;
+        } catch (IOException | RuntimeException | Error e) {
+            termination.complete(e);
+            return false;
+        }
+    }
+
+    void requireRunning() throws IOException {
+        if (termination.isDone()) {
+            throw new IOException("the replica of group " + groupId + " has stopped");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package org.gridmarket.replication.raft;
+
+import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
+import com.alipay.sofa.jraft.util.SPI;
+import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
+import com.alipay.sofa.jraft.util.timer.DefaultTimer;
+import com.alipay.sofa.jraft.util.timer.Timeout;
+import com.alipay.sofa.jraft.util.timer.Timer;
+import com.alipay.sofa.jraft.util.timer.TimerTask;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Runs the timers of all groups on four threads that sleep until a deadline. The library's default is four timer wheels
+ * per group, each of which wakes every millisecond. The library loads this class as a service.
+ */
+@SPI(name = "gridmarket", priority = 1)
+public final class SharedTimerFactory extends DefaultRaftTimerFactory {
+    private static final int ELECTION_CHECKS_PER_TIMEOUT = 5;
+    private static final int MIN_VOTE_TIMEOUT_DIVISOR = 5;
+    private static final Timer TIMER = new DefaultTimer(2, "raft-timer-");
+    private static final Scheduler SCHEDULER = new TimerManager(2, "raft-heartbeat-") {
+        @Override
+        public void shutdown() {}
+    };
+
+    /**
+     * The timer only checks whether the leader has been silent for the election timeout. At the library's rate of one
+     * check per timeout, detection takes up to two timeouts.
+     */
+    @Override
+    public Timer getElectionTimer(boolean shared, String name) {
+        return new SharedTimer(delay -> delay / ELECTION_CHECKS_PER_TIMEOUT);
+    }
+
+    /** A wide range retries a split vote early, and still gives some elections enough time for slow disks. */
+    @Override
+    public Timer getVoteTimer(boolean shared, String name) {
+        return new SharedTimer(
+                delay -> ThreadLocalRandom.current().nextLong(delay / MIN_VOTE_TIMEOUT_DIVISOR, delay + 1));
+    }
+
+    @Override
+    public Timer createTimer(String name) {
+        return new SharedTimer(delay -> delay);
+    }
+
+    @Override
+    public Scheduler createScheduler(int workerCount, String name) {
+        return SCHEDULER;
+    }
+
+    private record SharedTimer(LongUnaryOperator adjustDelay) implements Timer {
+        @Override
+        public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
+            return TIMER.newTimeout(task, adjustDelay.applyAsLong(delay), unit);
+        }
+
+        @Override
+        public Set<Timeout> stop() {
+            return Set.of();
+        }
+    }
+}

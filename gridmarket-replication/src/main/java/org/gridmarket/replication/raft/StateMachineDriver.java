@@ -1,0 +1,151 @@
+package org.gridmarket.replication.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.gridmarket.replication.SnapshotTask;
+import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.RetentionPolicy;
+import org.gridmarket.replication.storage.SnapshotBuilder;
+import org.gridmarket.replication.storage.StoredSnapshot;
+import org.gridmarket.replication.storage.StoredSnapshotSource;
+
+/** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
+final class StateMachineDriver<C> extends StateMachineAdapter {
+    private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private final ReplicaContext context;
+    private final NodeImpl node;
+    private final StateMachine<C> stateMachine;
+    private final PendingAppends<C> pendingAppends;
+    private final SnapshotTrigger snapshotTrigger;
+    private final AtomicBoolean snapshotRequested = new AtomicBoolean();
+    private volatile boolean leading;
+
+    StateMachineDriver(
+            ReplicaContext context, NodeImpl node, StateMachine<C> stateMachine, PendingAppends<C> pendingAppends) {
+        this.context = context;
+        this.node = node;
+        this.stateMachine = stateMachine;
+        this.pendingAppends = pendingAppends;
+        this.snapshotTrigger = new SnapshotTrigger(context.options());
+    }
+
+    boolean isLeading() {
+        return leading;
+    }
+
+    @Override
+    public void onApply(Iterator entries) {
+        while (entries.hasNext()) {
+            if (!context.runOrFail(() -> applyEntry(entries))) {
+                entries.setErrorAndRollback(1, createStoppedStatus());
+                return;
+            }
+            entries.next();
+        }
+        if (snapshotTrigger.isDue() && snapshotRequested.compareAndSet(false, true)) {
+            // The request waits for space in this thread's own queue, so another thread must make it.
+            context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
+        }
+    }
+
+    private void applyEntry(Iterator entry) throws IOException {
+        context.requireRunning();
+        ByteBuffer data = entry.getData().slice();
+        snapshotTrigger.recordEntry(data.remaining());
+        stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
+    }
+
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        if (!context.runOrFail(() -> startSnapshot(writer.getCurrentMeta(), done))) {
+            done.run(createStoppedStatus());
+        }
+    }
+
+    private void startSnapshot(SnapshotMeta meta, Closure done) throws IOException {
+        context.requireRunning();
+        snapshotTrigger.resetThresholds();
+        LogPosition position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+        RetentionPolicy policy = new RetentionPolicy(context.options().archiveRetention(), System.currentTimeMillis());
+        // Created before the capture, so that a captured task always runs and can release what it holds.
+        SnapshotBuilder builder =
+                new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
+        SnapshotTask task = stateMachine.captureSnapshot();
+        context.workers().execute(() -> {
+            boolean saved = context.runOrFail(() -> {
+                task.writeTo(builder);
+                waitUntilDurable(position);
+                builder.commitSnapshot();
+            });
+            done.run(saved ? Status.OK() : createStoppedStatus());
+        });
+    }
+
+    /** An entry can commit on the other replicas, and be applied here, before this replica has written it. */
+    private void waitUntilDurable(LogPosition position) throws IOException {
+        while (!context.storage().log().containsPosition(position)) {
+            context.requireRunning();
+            LockSupport.parkNanos(DURABILITY_POLL_NANOS);
+        }
+        // A state machine that reported corruption meanwhile must not have its state saved.
+        context.requireRunning();
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        snapshotTrigger.resetThresholds();
+        StoredSnapshot snapshot = ((SnapshotStorageAdapter.ReadHandle) reader).snapshot;
+        return context.runOrFail(() -> stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot)));
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        stopLeading();
+        if (!context.termination().isDone()) {
+            context.runOrFail(() -> stateMachine.onLeaderStart(term));
+            leading = true;
+        }
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        stopLeading();
+    }
+
+    @Override
+    public void onShutdown() {
+        stopLeading();
+    }
+
+    /** The library also reports the end of a leadership whose start it never reported. */
+    private void stopLeading() {
+        if (leading) {
+            leading = false;
+            context.runOrFail(stateMachine::onLeaderStop);
+        }
+    }
+
+    @Override
+    public void onError(RaftException error) {
+        context.termination().complete(new IOException("Raft error: " + error.getStatus(), error));
+    }
+
+    private static Status createStoppedStatus() {
+        return new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
+    }
+}

@@ -1,0 +1,101 @@
+package org.gridmarket.replication.rejoin;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.Memberships;
+import org.gridmarket.replication.storage.ReplicaStorage;
+import org.jspecify.annotations.Nullable;
+
+/** The reports that a starting replica has collected, including its own, and the rules for when they suffice. */
+public final class ReportSet {
+    private final String nodeId;
+    private final Map<String, ProbeReport> reports = new HashMap<>();
+
+    public ReportSet(String nodeId, ProbeReport ownReport) {
+        this.nodeId = nodeId;
+        reports.put(nodeId, ownReport);
+    }
+
+    /** Describes {@code storage}, or an empty disk if it is null. */
+    public static ProbeReport createReport(@Nullable ReplicaStorage storage) {
+        if (storage == null) {
+            return ProbeReport.getDefaultInstance();
+        }
+        LogPosition position = storage.getLastPosition();
+        return ProbeReport.newBuilder()
+                .setLastLogTerm(position.term())
+                .setLastLogIndex(position.index())
+                .setMembership(storage.getMembership())
+                .setTerm(storage.getTerm())
+                .build();
+    }
+
+    void addReport(String peerId, ProbeReport report) {
+        reports.put(peerId, report);
+    }
+
+    /** Returns the members of the newest membership. */
+    public List<String> listMembers() {
+        return Memberships.listMembers(getNewestMembership());
+    }
+
+    public List<String> listMissingMembers() {
+        return listMembers().stream()
+                .filter(member -> !reports.containsKey(member))
+                .toList();
+    }
+
+    /**
+     * A member needs every other member's report, since any one of them may be the only other witness of a majority. A
+     * spare needs a quorum of rejoined members, one of which would know if the spare had ever been added.
+     */
+    public boolean isSufficient() {
+        if (listMembers().contains(nodeId)) {
+            return listMissingMembers().isEmpty();
+        }
+        return Memberships.isQuorum(
+                getNewestMembership(),
+                member -> reports.getOrDefault(member, ProbeReport.getDefaultInstance())
+                        .getRejoined());
+    }
+
+    /** Returns the highest term and the most complete log among the members. Retired replicas do not count. */
+    public RejoinTarget computeTarget() {
+        List<ProbeReport> counted = listMembers().stream()
+                .map(reports::get)
+                .filter(Objects::nonNull)
+                .toList();
+        return new RejoinTarget(
+                counted.stream().mapToLong(ProbeReport::getTerm).max().orElse(0),
+                counted.stream()
+                        .map(ReportSet::getPosition)
+                        .max(Comparator.naturalOrder())
+                        .orElse(LogPosition.EMPTY));
+    }
+
+    /** Says what is missing while the reports are not sufficient. */
+    public String describeWait() {
+        if (listMembers().isEmpty()) {
+            return "a peer that has this group's log";
+        }
+        return listMembers().contains(nodeId)
+                ? "rejoin reports from " + listMissingMembers()
+                : "a running majority of " + listMembers();
+    }
+
+    private GroupMembership getNewestMembership() {
+        return Collections.max(reports.values(), Comparator.comparing(ReportSet::getPosition))
+                .getMembership();
+    }
+
+    private static LogPosition getPosition(ProbeReport report) {
+        return new LogPosition(report.getLastLogTerm(), report.getLastLogIndex());
+    }
+}

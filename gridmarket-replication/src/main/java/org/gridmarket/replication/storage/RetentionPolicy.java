@@ -1,0 +1,38 @@
+package org.gridmarket.replication.storage;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.replication.proto.KeptSnapshot;
+import org.gridmarket.replication.proto.SnapshotFile;
+
+/**
+ * Decides which kept snapshots and archive files a new snapshot carries. One snapshot is kept per retention period, so
+ * the archive spans between one and two periods.
+ */
+public record RetentionPolicy(Duration retention, long nowEpochMillis) {
+    /** Returns the kept snapshots of a new snapshot at {@code index}, given those of its predecessor. */
+    List<KeptSnapshot> selectKeptSnapshots(List<KeptSnapshot> previous, long index) {
+        List<KeptSnapshot> kept = new ArrayList<>(previous);
+        if (kept.isEmpty() || isExpired(kept.get(kept.size() - 1))) {
+            kept.add(KeptSnapshot.newBuilder()
+                    .setIndex(kept.isEmpty() ? 0 : index)
+                    .setCreatedEpochMillis(nowEpochMillis)
+                    .build());
+        }
+        while (kept.size() > 1 && isExpired(kept.get(1))) {
+            kept.remove(0);
+        }
+        return kept;
+    }
+
+    static boolean isRetained(SnapshotFile file, List<KeptSnapshot> kept) {
+        return file.getKind() == SnapshotFile.Kind.ARCHIVE
+                ? file.getSnapshotIndex() > kept.get(0).getIndex()
+                : kept.stream().anyMatch(snapshot -> snapshot.getIndex() == file.getSnapshotIndex());
+    }
+
+    private boolean isExpired(KeptSnapshot snapshot) {
+        return nowEpochMillis - snapshot.getCreatedEpochMillis() >= retention.toMillis();
+    }
+}

@@ -1,0 +1,116 @@
+package org.gridmarket.replication.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.gridmarket.replication.SnapshotSink;
+import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.proto.SnapshotManifest;
+
+/** Builds a snapshot from the state machine's files, the log since the previous snapshot, and what that one retains. */
+public final class SnapshotBuilder implements SnapshotSink {
+    private final ReplicaStorage storage;
+    private final long index;
+    private final StoredSnapshot previous;
+    private final StoredSnapshot staged;
+    private final Map<String, SnapshotFile> previousAppendOnlyFiles = new HashMap<>();
+    private final List<SnapshotFile> files = new ArrayList<>();
+
+    public SnapshotBuilder(
+            ReplicaStorage storage, LogPosition position, GroupMembership membership, RetentionPolicy policy)
+            throws IOException {
+        this.storage = storage;
+        this.index = position.index();
+        this.previous = Objects.requireNonNullElse(
+                storage.snapshots().getLatest(),
+                new StoredSnapshot(Path.of(""), SnapshotManifest.getDefaultInstance()));
+        this.staged = storage.snapshots()
+                .stageSnapshot(SnapshotManifest.newBuilder()
+                        .setIndex(index)
+                        .setTerm(position.term())
+                        .setMembership(membership)
+                        .addAllKeptSnapshots(
+                                policy.selectKeptSnapshots(previous.manifest().getKeptSnapshotsList(), index))
+                        .build());
+        for (SnapshotFile file : previous.listFiles(
+                SnapshotFile.Kind.APPEND_ONLY, previous.manifest().getIndex())) {
+            previousAppendOnlyFiles.put(file.getName(), file);
+        }
+    }
+
+    @Override
+    public Path getDirectory() {
+        return staged.getSubdirectory(SnapshotFile.Kind.STATE, index);
+    }
+
+    @Override
+    public void addAppendOnlyFile(Path path, long lengthBytes) throws IOException {
+        SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
+        boolean isUnchanged = known != null
+                && known.getLengthBytes() == lengthBytes
+                && Files.isSameFile(path, previous.getPath(known));
+        if (known != null && !isUnchanged) {
+            // The new checksum must not legitimize damage to the bytes that the old one covered.
+            previous.verifyFile(known);
+        }
+        SnapshotFile file = known != null && isUnchanged
+                ? known.toBuilder().setSnapshotIndex(index).build()
+                : syncFile(SnapshotFile.Kind.APPEND_ONLY, path, lengthBytes);
+        staged.linkFile(file, path);
+        files.add(file);
+    }
+
+    /** Completes the snapshot. The log must hold its last entry durably. */
+    public void commitSnapshot() throws IOException {
+        for (Path path : DurableFiles.listDirectory(getDirectory())) {
+            files.add(syncFile(SnapshotFile.Kind.STATE, path, Files.size(path)));
+        }
+        files.add(archiveLog());
+        SnapshotManifest manifest = staged.manifest().toBuilder()
+                .addAllFiles(linkRetainedFiles())
+                .addAllFiles(files)
+                .build();
+        StoredSnapshot completed = new StoredSnapshot(staged.directory(), manifest);
+        // Old files are rarely read, so each snapshot verifies a random one to find latent damage.
+        completed.verifyFile(manifest.getFiles(ThreadLocalRandom.current().nextInt(manifest.getFilesCount())));
+        storage.snapshots().commitSnapshot(completed);
+    }
+
+    private SnapshotFile archiveLog() throws IOException {
+        Path directory = Files.createDirectories(staged.getSubdirectory(SnapshotFile.Kind.ARCHIVE, index));
+        long firstIndex = previous.manifest().getIndex() + 1;
+        Path path = directory.resolve(DurableFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
+        ArchiveFiles.writeRecords(path, storage.log(), firstIndex, index);
+        return syncFile(SnapshotFile.Kind.ARCHIVE, path, Files.size(path));
+    }
+
+    private List<SnapshotFile> linkRetainedFiles() throws IOException {
+        List<SnapshotFile> retained = previous.manifest().getFilesList().stream()
+                .filter(file ->
+                        RetentionPolicy.isRetained(file, staged.manifest().getKeptSnapshotsList()))
+                .toList();
+        for (SnapshotFile file : retained) {
+            staged.linkFile(file, previous.getPath(file));
+        }
+        return retained;
+    }
+
+    /** Fsyncs a file and returns its manifest entry. */
+    private SnapshotFile syncFile(SnapshotFile.Kind kind, Path path, long lengthBytes) throws IOException {
+        DurableFiles.syncPath(path);
+        return SnapshotFile.newBuilder()
+                .setKind(kind)
+                .setSnapshotIndex(index)
+                .setName(path.getFileName().toString())
+                .setLengthBytes(lengthBytes)
+                .setCrc32C(DurableFiles.computeChecksum(path, lengthBytes))
+                .build();
+    }
+}

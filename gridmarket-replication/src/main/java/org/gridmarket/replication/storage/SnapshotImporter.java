@@ -1,0 +1,77 @@
+package org.gridmarket.replication.storage;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.proto.SnapshotManifest;
+
+/**
+ * Stores another replica's snapshot, fetching only the files that this replica lacks. Fetched files are named by their
+ * content and outlive a failed attempt, so a retry continues where it stopped, even for a newer snapshot.
+ */
+public final class SnapshotImporter {
+    /** Writes the content of the manifest's file number {@code fileIndex}. */
+    @FunctionalInterface
+    public interface FileFetcher {
+        void fetchFile(int fileIndex, OutputStream output) throws IOException;
+    }
+
+    private final SnapshotStore store;
+    private final FileFetcher fetcher;
+    private final Map<Path, Path> localFilesByDownloadPath = new HashMap<>();
+
+    public SnapshotImporter(SnapshotStore store, FileFetcher fetcher) {
+        this.store = store;
+        this.fetcher = fetcher;
+    }
+
+    public StoredSnapshot importSnapshot(SnapshotManifest manifest) throws IOException {
+        StoredSnapshot local = store.getLatest();
+        if (local != null) {
+            if (local.manifest().getIndex() == manifest.getIndex()) {
+                return local;
+            }
+            for (SnapshotFile file : local.manifest().getFilesList()) {
+                localFilesByDownloadPath.put(getDownloadPath(file), local.getPath(file));
+            }
+        }
+        Files.createDirectories(store.getDownloadDirectory());
+        StoredSnapshot staged = store.stageSnapshot(manifest);
+        for (int fileIndex = 0; fileIndex < manifest.getFilesCount(); fileIndex++) {
+            SnapshotFile file = manifest.getFiles(fileIndex);
+            staged.linkFile(file, obtainFile(file, fileIndex));
+        }
+        return store.commitSnapshot(staged);
+    }
+
+    private Path obtainFile(SnapshotFile file, int fileIndex) throws IOException {
+        Path downloadPath = getDownloadPath(file);
+        Path existing = localFilesByDownloadPath.getOrDefault(downloadPath, downloadPath);
+        if (StoredSnapshot.hasContent(existing, file)) {
+            return existing;
+        }
+        Path partialFile = downloadPath.resolveSibling("partial");
+        try (OutputStream output = Files.newOutputStream(partialFile)) {
+            fetcher.fetchFile(fileIndex, output);
+        }
+        if (!StoredSnapshot.hasContent(partialFile, file)) {
+            throw new IOException(downloadPath + ": checksum mismatch after the download");
+        }
+        DurableFiles.syncPath(partialFile);
+        return Files.move(partialFile, downloadPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Path getDownloadPath(SnapshotFile file) throws IOException {
+        if (file.getName().contains("/") || file.getName().contains("\\")) {
+            throw new IOException("snapshot file name '" + file.getName() + "' contains a path separator");
+        }
+        return store.getDownloadDirectory()
+                .resolve(file.getKind() + "-" + file.getLengthBytes() + "-" + Integer.toHexString(file.getCrc32C())
+                        + "-" + file.getName());
+    }
+}

@@ -1,0 +1,98 @@
+package org.gridmarket.replication.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.proto.SnapshotManifest;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's latest snapshot, and the older ones that peers are still downloading. Thread-safe, with one writer. */
+public final class SnapshotStore {
+    private final Path directory;
+    /** Holds a snapshot once for each time that it was pinned. */
+    private final List<StoredSnapshot> pinnedSnapshots = new ArrayList<>();
+
+    private volatile @Nullable StoredSnapshot latest;
+
+    SnapshotStore(Path directory) throws IOException {
+        this.directory = directory;
+        NavigableMap<Long, Path> snapshots = DurableFiles.listByIndex(directory, "");
+        this.latest = snapshots.isEmpty()
+                ? null
+                : StoredSnapshot.load(snapshots.lastEntry().getValue());
+    }
+
+    public @Nullable StoredSnapshot getLatest() {
+        return latest;
+    }
+
+    /** Returns the position of the latest snapshot, or {@link LogPosition#EMPTY}. */
+    public LogPosition getLatestPosition() {
+        StoredSnapshot snapshot = latest;
+        return snapshot == null ? LogPosition.EMPTY : snapshot.getPosition();
+    }
+
+    /** Returns the latest snapshot and protects it from deletion until {@link #unpinSnapshot}. */
+    public synchronized @Nullable StoredSnapshot pinLatest() {
+        if (latest != null) {
+            pinnedSnapshots.add(latest);
+        }
+        return latest;
+    }
+
+    public synchronized void unpinSnapshot(StoredSnapshot snapshot) {
+        pinnedSnapshots.remove(snapshot);
+    }
+
+    public synchronized Optional<StoredSnapshot> findPinned(long index) {
+        return pinnedSnapshots.stream()
+                .filter(snapshot -> snapshot.manifest().getIndex() == index)
+                .findAny();
+    }
+
+    Path getDownloadDirectory() {
+        return directory.resolve("download");
+    }
+
+    /** Starts a snapshot in the staging directory. The caller adds the files. */
+    StoredSnapshot stageSnapshot(SnapshotManifest manifest) throws IOException {
+        deleteStagedSnapshot();
+        StoredSnapshot staged = new StoredSnapshot(getStagingDirectory(), manifest);
+        Files.createDirectories(staged.getSubdirectory(SnapshotFile.Kind.STATE, manifest.getIndex()));
+        return staged;
+    }
+
+    void deleteStagedSnapshot() throws IOException {
+        DurableFiles.deleteRecursively(getStagingDirectory());
+    }
+
+    private Path getStagingDirectory() {
+        return directory.resolve("staging");
+    }
+
+    /** Atomically makes {@code staged} the latest snapshot, and deletes those that are no longer needed. */
+    StoredSnapshot commitSnapshot(StoredSnapshot staged) throws IOException {
+        long index = staged.manifest().getIndex();
+        StoredSnapshot committed =
+                new StoredSnapshot(directory.resolve(DurableFiles.formatIndex(index)), staged.manifest());
+        staged.saveManifest();
+        DurableFiles.moveAtomically(staged.directory(), committed.directory());
+        synchronized (this) {
+            latest = committed;
+        }
+        for (Map.Entry<Long, Path> older :
+                DurableFiles.listByIndex(directory, "").headMap(index).entrySet()) {
+            if (findPinned(older.getKey()).isEmpty()) {
+                DurableFiles.deleteRecursively(older.getValue());
+            }
+        }
+        DurableFiles.deleteRecursively(getDownloadDirectory());
+        return committed;
+    }
+}

@@ -1,0 +1,123 @@
+package org.gridmarket.replication.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.proto.SnapshotManifest;
+
+/**
+ * A snapshot directory. It is self-contained: besides its own state it holds the archive and the kept snapshots, as hard
+ * links shared with its predecessor. Copying it to another replica therefore carries everything that replay needs.
+ */
+public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
+    private static final String MANIFEST_FILE_NAME = "manifest";
+
+    /** Reads a snapshot. Checks the length of every file, and the checksums of the state that will be restored. */
+    static StoredSnapshot load(Path directory) throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
+        requireLength(manifestFile, 0);
+        SnapshotManifest manifest =
+                SnapshotManifest.parseFrom(FileFormat.decodeBlock(manifestFile, Files.readAllBytes(manifestFile)));
+        StoredSnapshot snapshot = new StoredSnapshot(directory, manifest);
+        for (SnapshotFile file : manifest.getFilesList()) {
+            requireLength(snapshot.getPath(file), file.getLengthBytes());
+        }
+        for (SnapshotFile file : snapshot.listFiles(SnapshotFile.Kind.STATE, manifest.getIndex())) {
+            snapshot.verifyFile(file);
+        }
+        return snapshot;
+    }
+
+    /** Writes the manifest and fsyncs the directories. The files must be durable already. */
+    void saveManifest() throws IOException {
+        for (Path subdirectory : DurableFiles.listDirectory(directory)) {
+            DurableFiles.syncPath(subdirectory);
+        }
+        DurableFiles.writeAtomically(
+                directory.resolve(MANIFEST_FILE_NAME), FileFormat.encodeBlock(manifest.toByteArray()));
+    }
+
+    public LogPosition getPosition() {
+        return new LogPosition(manifest.getTerm(), manifest.getIndex());
+    }
+
+    /** Returns the index of the snapshot after which the archive starts; 0 if it starts at entry 1. */
+    public long getBaseIndex() {
+        return manifest.getKeptSnapshots(0).getIndex();
+    }
+
+    List<SnapshotFile> listFiles(SnapshotFile.Kind kind, long snapshotIndex) {
+        return manifest.getFilesList().stream()
+                .filter(file -> file.getKind() == kind && file.getSnapshotIndex() == snapshotIndex)
+                .toList();
+    }
+
+    Path getSubdirectory(SnapshotFile.Kind kind, long snapshotIndex) {
+        return directory.resolve(
+                switch (kind) {
+                    case STATE -> "state-" + snapshotIndex;
+                    case APPEND_ONLY -> "append-only-" + snapshotIndex;
+                    case ARCHIVE -> "archive";
+                    case UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of snapshot file");
+                });
+    }
+
+    Path getPath(SnapshotFile file) {
+        return getSubdirectory(file.getKind(), file.getSnapshotIndex()).resolve(file.getName());
+    }
+
+    void linkFile(SnapshotFile file, Path existingFile) throws IOException {
+        Files.createDirectories(getSubdirectory(file.getKind(), file.getSnapshotIndex()));
+        Files.createLink(getPath(file), existingFile);
+    }
+
+    public void verifyFile(SnapshotFile file) throws IOException {
+        if (!hasContent(getPath(file), file)) {
+            throw new CorruptDataException(getPath(file), "does not match the length and checksum in the manifest");
+        }
+    }
+
+    static boolean hasContent(Path path, SnapshotFile expected) throws IOException {
+        return hasLength(path, expected.getLengthBytes())
+                && DurableFiles.computeChecksum(path, expected.getLengthBytes()) == expected.getCrc32C();
+    }
+
+    private static boolean hasLength(Path path, long minLengthBytes) throws IOException {
+        return !Files.notExists(path) && Files.size(path) >= minLengthBytes;
+    }
+
+    private static void requireLength(Path path, long minLengthBytes) throws IOException {
+        if (!hasLength(path, minLengthBytes)) {
+            throw new CorruptDataException(path, "missing, or shorter than " + minLengthBytes + " bytes");
+        }
+    }
+
+    /** Reads {@code maxBytes} from {@code offsetBytes}, or fewer at the end of the file. */
+    public ByteBuffer readChunk(SnapshotFile file, long offsetBytes, int maxBytes) throws IOException {
+        ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(maxBytes, file.getLengthBytes() - offsetBytes));
+        try (FileChannel channel = FileChannel.open(getPath(file))) {
+            return DurableFiles.readFully(getPath(file), channel, offsetBytes, chunk);
+        }
+    }
+
+    /** Visits the archived records from {@code firstIndex}, or none if the archive starts later. */
+    public void forEachArchivedRecord(long firstIndex, RecordVisitor visitor) throws IOException {
+        if (firstIndex <= getBaseIndex()) {
+            return;
+        }
+        for (SnapshotFile file : manifest.getFilesList()) {
+            if (file.getKind() == SnapshotFile.Kind.ARCHIVE && file.getSnapshotIndex() >= firstIndex) {
+                verifyFile(file);
+                ArchiveFiles.forEachRecord(getPath(file), record -> {
+                    if (record.getIndex() >= firstIndex) {
+                        visitor.visit(record);
+                    }
+                });
+            }
+        }
+    }
+}

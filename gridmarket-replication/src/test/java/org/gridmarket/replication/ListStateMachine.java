@@ -1,0 +1,98 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+
+/** A list of strings. The values are in append-only files, and the snapshot's state is only their count. */
+final class ListStateMachine implements StateMachine<CompletableFuture<Long>> {
+    private static final int VALUES_PER_FILE = 8;
+
+    final List<String> values = new CopyOnWriteArrayList<>();
+    final AtomicBoolean failNextApply = new AtomicBoolean();
+    final AtomicInteger captureCount = new AtomicInteger();
+    volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
+    volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+    /** 0 unless this replica leads. */
+    volatile long leaderTerm;
+
+    private final Path historyDirectory;
+
+    ListStateMachine(Path historyDirectory) {
+        this.historyDirectory = historyDirectory;
+    }
+
+    @Override
+    public void restore(SnapshotSource snapshot) throws IOException {
+        values.clear();
+        if (snapshot == null) {
+            FileUtils.cleanDirectory(Files.createDirectories(historyDirectory).toFile());
+            return;
+        }
+        snapshot.restoreAppendOnlyFiles(historyDirectory);
+        for (Path file : TestFiles.findFiles(historyDirectory, ".history")) {
+            values.addAll(Files.readAllLines(file));
+        }
+        assertThat(snapshot.getDirectory().resolve("count")).hasContent(Integer.toString(values.size()));
+    }
+
+    @Override
+    public void apply(long index, long term, ByteBuffer data, CompletableFuture<Long> context) throws IOException {
+        applyPermission.join();
+        if (failNextApply.getAndSet(false)) {
+            throw new IOException("injected apply failure");
+        }
+        String value = StandardCharsets.UTF_8.decode(data).toString();
+        Path file = historyDirectory.resolve("%06d.history".formatted(values.size() / VALUES_PER_FILE));
+        Files.writeString(file, value + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        values.add(value);
+        if (context != null) {
+            context.complete(index);
+        }
+    }
+
+    @Override
+    public SnapshotTask captureSnapshot() throws IOException {
+        int count = values.size();
+        Map<Path, Long> lengths = new TreeMap<>();
+        for (Path file : TestFiles.findFiles(historyDirectory, ".history")) {
+            lengths.put(file, Files.size(file));
+        }
+        captureCount.incrementAndGet();
+        return sink -> {
+            snapshotPermission.join();
+            Files.writeString(sink.getDirectory().resolve("count"), Integer.toString(count));
+            for (Map.Entry<Path, Long> file : lengths.entrySet()) {
+                sink.addAppendOnlyFile(file.getKey(), file.getValue());
+            }
+        };
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        leaderTerm = term;
+    }
+
+    @Override
+    public void onLeaderStop() {
+        leaderTerm = 0;
+    }
+
+    @Override
+    public void onAppendFailed(CompletableFuture<Long> context, ReplicationException cause) {
+        context.completeExceptionally(cause);
+    }
+}

@@ -1,0 +1,153 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends ClusterFixture {
+    @Test
+    void replaysFromTheFirstEntryAfterEveryReplicaWasReplaced() throws IOException {
+        cluster.options = FREQUENT_SNAPSHOTS;
+        startMembers();
+        List<String> nodeIds = List.of("a", "b", "c", "d", "e", "f");
+        for (int i = 0; i < 3; i++) {
+            cluster.stopNodes(nodeIds.get(i));
+            commitUntilCompacted(nodeIds.get(i + 1), nodeIds.get(i + 2));
+            cluster.startNodes(nodeIds.get(i + 3));
+            cluster.changeMembers(nodeIds.subList(i + 1, i + 4).toArray(String[]::new));
+            cluster.assertNoValueLost(nodeIds.get(i + 3));
+        }
+        cluster.stopNodes("d", "e", "f");
+
+        try (CommittedLog log = cluster.openCommittedLog("d", "e", "f")) {
+            assertThat(log.getBaseSnapshot()).isNull();
+        }
+        cluster.assertReplayLosesNoValue("d", "e", "f");
+        cluster.assertReplayLosesNoValue(nodeIds.toArray(String[]::new));
+
+        cluster.memberHint = TestCluster.MEMBERS;
+        cluster.startNodes("a", "b", "c");
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().equals("a running majority of [c, d, e]"));
+        assertThat(cluster.findLeader())
+                .as("a leader among the retired replicas")
+                .isEmpty();
+    }
+
+    @Test
+    void retainedArchiveStartsAtKeptSnapshot() throws IOException {
+        cluster.options = FREQUENT_SNAPSHOTS.withArchiveRetention(Duration.ofMillis(1));
+        startMembers();
+        commitUntilCompacted("a", "b", "c");
+        cluster.isolateNode("c");
+        commitUntilCompacted("a", "b");
+        cluster.reconnectNode("c");
+        cluster.assertNoValueLost("c");
+        cluster.stopNodes("a", "b", "c");
+
+        try (CommittedLog log = cluster.openCommittedLog("c", "b", "a")) {
+            assertThat(log.getBaseSnapshot().getIndex()).isPositive();
+        }
+        cluster.assertReplayLosesNoValue("c", "b", "a");
+        cluster.startNodes("a", "b", "c");
+        cluster.assertNoValueLost("a", "b", "c");
+        assertThat(cluster.getDirectory("c").resolve("quarantine")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vote", ".log", "manifest", "count"})
+    void damagedReplicaRecoversFromItsPeers(String fileSuffix) throws IOException {
+        cluster.options = FREQUENT_SNAPSHOTS;
+        startMembers();
+        commitUntilCompacted("a", "b", "c");
+        cluster.stopNodes("b");
+        damageFiles("b", fileSuffix);
+
+        cluster.startNodes("b");
+
+        cluster.assertNoValueLost("b");
+        assertThat(cluster.getDirectory("b").resolve("quarantine")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void twoDamagedReplicasKeepTheirDataAndWait() throws IOException {
+        damageFiles("a", ".log");
+        damageFiles("b", ".log");
+
+        cluster.startNodes("a", "b", "c");
+
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().startsWith("rejoin reports from [b], to repair"));
+        assertThat(Conditions.pollCondition(
+                        Duration.ofSeconds(1),
+                        () -> Files.exists(cluster.getDirectory("a").resolve("quarantine"))))
+                .isFalse();
+    }
+
+    @Test
+    void replayReadsAroundDamagedArchive() throws IOException {
+        startMembers();
+        for (String nodeId : TestCluster.MEMBERS) {
+            cluster.getNode(nodeId).log().takeSnapshot().join();
+        }
+        cluster.stopNodes("c");
+        cluster.commitValues(1);
+        cluster.stopNodes("a", "b");
+        damageFiles("a", ".zst");
+        damageFiles("b", ".zst");
+
+        cluster.assertReplayLosesNoValue("a", "b", "c");
+    }
+
+    @Test
+    void failedLogWriteIsNotAcknowledgedAndTheReplicaRestarts() throws IOException {
+        cluster.options = TestCluster.OPTIONS.withSnapshotThresholds(100, 100);
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.assertNoValueLost("b");
+        cluster.isolateNode("c");
+        // Every batch starts a segment, whose creation fails while its temporary file's name is taken.
+        Path obstacle = Files.createDirectory(cluster.getDirectory("b").resolve("current/log/write.tmp"));
+
+        assertThat(TestCluster.isSuccessful(cluster.getNode("a").appendValue("unwritten")))
+                .isFalse();
+        cluster.waitFor(() -> cluster.getStatus("b").state() == ReplicaStatus.State.PROBING);
+
+        Files.delete(obstacle);
+        cluster.reconnectNode("c");
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("b");
+    }
+
+    @Test
+    void recoversFromStateMachineFailureAndReportedCorruption() throws IOException {
+        startMembers();
+        cluster.moveLeadership("a");
+        TestCluster.Node follower = cluster.getNode("b");
+        Path quarantine = cluster.getDirectory("b").resolve("quarantine");
+
+        follower.stateMachine().failNextApply.set(true);
+        cluster.commitValues(2);
+        cluster.assertNoValueLost("b");
+        assertThat(follower.stateMachine().failNextApply).isFalse();
+        assertThat(quarantine).doesNotExist();
+
+        follower.stateMachine().values.clear();
+        follower.log().reportCorruption("state hash mismatch");
+        cluster.assertNoValueLost("b");
+        assertThat(quarantine).isNotEmptyDirectory();
+    }
+
+    private void damageFiles(String nodeId, String suffix) throws IOException {
+        List<Path> files = TestFiles.findFiles(cluster.getDirectory(nodeId), suffix);
+        assertThat(files).isNotEmpty();
+        for (Path file : files) {
+            TestFiles.invertByte(file, 0);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejoinTest extends ClusterFixture {
+    private static final Duration SEVERAL_ELECTION_TIMEOUTS =
+            TestCluster.OPTIONS.electionTimeout().multipliedBy(5);
+
+    /** Without the gate, b and c elect c, which overwrites the entries that only a and b had acknowledged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatLostEntriesWaitsForTheOnlyOtherCopy(boolean isDiskEmpty) throws IOException {
+        commitWithoutNodeC();
+        cluster.isolateNode("a");
+        cluster.stopNodes("b");
+        if (isDiskEmpty) {
+            cluster.emptyDisk("b");
+        } else {
+            cluster.rollBackDisk("b");
+        }
+        cluster.reconnectNode("c");
+        cluster.startNodes("b");
+
+        assertThat(Conditions.pollCondition(
+                        SEVERAL_ELECTION_TIMEOUTS, () -> cluster.findLeader().isPresent()))
+                .isFalse();
+        cluster.waitFor(() -> cluster.getStatus("b").waitingFor().equals("rejoin reports from [a]"));
+        assertFailsWith(cluster.getNode("b").log().requestReadBarrier(), ReplicationException.Reason.UNAVAILABLE);
+
+        cluster.reconnectNode("a");
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void fullRestartAndReplayUseTheOnlyCompleteLog() throws IOException {
+        commitWithoutNodeC();
+        cluster.stopNodes("a", "b", "c");
+        cluster.rollBackDisk("b");
+        cluster.assertReplayLosesNoValue("a", "b", "c");
+
+        // Node a answers probes but cannot start Raft, so b and c are a running majority without the entries.
+        cluster.reconnectNode("c");
+        cluster.emptyDisk("a-history");
+        Path obstacle = Files.createFile(cluster.getDirectory("a-history"));
+        cluster.startNodes("a", "b", "c");
+        cluster.waitFor(() ->
+                Stream.of("b", "c").noneMatch(id -> cluster.getStatus(id).state() == ReplicaStatus.State.PROBING));
+        assertThat(Conditions.pollCondition(
+                        SEVERAL_ELECTION_TIMEOUTS, () -> cluster.findLeader().isPresent()))
+                .isFalse();
+        assertThat(cluster.getStatus("b").waitingFor()).startsWith("the log up to index");
+
+        Files.delete(obstacle);
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void emptyDirectoriesNeverFormGroup() throws IOException {
+        for (String nodeId : TestCluster.MEMBERS) {
+            cluster.emptyDisk(nodeId);
+            cluster.startNodes(nodeId);
+            cluster.getNode(nodeId).log().overrideRejoinGate();
+        }
+
+        assertThat(Conditions.pollCondition(
+                        SEVERAL_ELECTION_TIMEOUTS, () -> cluster.findLeader().isPresent()))
+                .isFalse();
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().equals("a peer that has this group's log"));
+    }
+
+    @Test
+    void operatorOverrideRejoinsWithoutTheDeadReplica() throws IOException {
+        commitWithoutNodeC();
+        cluster.stopNodes("b");
+        cluster.startNodes("b");
+        cluster.waitFor(() -> cluster.getStatus("b").unresponsiveMembers().equals(List.of("c")));
+        assertThat(cluster.getStatus("b").state()).isEqualTo(ReplicaStatus.State.PROBING);
+
+        cluster.getNode("b").log().overrideRejoinGate();
+
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "b");
+    }
+
+    @Test
+    void forcedRecoveryContinuesFromOneReplicaAndQuarantinesTheOthers() throws IOException {
+        commitWithoutNodeC();
+        cluster.stopNodes("a", "b", "c");
+        cluster.reconnectNode("c");
+        List<String> abandonedValues = List.copyOf(cluster.acknowledgedValues.subList(1, 4));
+        cluster.acknowledgedValues.removeAll(abandonedValues);
+
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        cluster.startNodes("c");
+        cluster.commitValues(1);
+        cluster.startNodes("a", "d");
+        cluster.changeMembers("a", "c", "d");
+        cluster.commitValues(1);
+
+        cluster.assertNoValueLost("a", "c", "d");
+        assertThat(cluster.getNode("a").stateMachine().values).doesNotContainAnyElementsOf(abandonedValues);
+        assertThat(cluster.getDirectory("a").resolve("quarantine")).isNotEmptyDirectory();
+    }
+
+    /** Commits one value on all nodes and three on a and b only. The backup of b has none of them. */
+    private void commitWithoutNodeC() throws IOException {
+        cluster.backUpDisk("b");
+        startMembers();
+        cluster.isolateNode("c");
+        cluster.commitValues(3);
+    }
+}
