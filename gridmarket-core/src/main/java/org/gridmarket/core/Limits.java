@@ -9,7 +9,7 @@ public final class Limits {
     /** The length of a node, device, home or order id, in UTF-8 bytes. */
     public static final int MAX_ID_BYTES = 128;
 
-    public static final int MAX_DEVICE_WATTS = 100_000_000;
+    public static final int MAX_DEVICE_WATTS = 50_000_000;
     public static final int MAX_ORDER_WH = 1_000_000_000;
 
     /** The magnitude of a node's limit, margin, base load or supply tranche. */
@@ -26,6 +26,7 @@ public final class Limits {
 
     public static final int MAX_MARKETS_PER_SHARD = 1 << 14;
     public static final int MAX_DEVICES_PER_FEEDER = 1 << 17;
+    public static final int MAX_DEVICES_PER_HOME = 1024;
     public static final int MAX_NETWORK_DEPTH = 256;
     public static final int MAX_TRANCHES_PER_SLOT = 256;
     public static final int MAX_FORECAST_DAYS = 800;

@@ -21,6 +21,13 @@ public final class MarketParameters {
         if (slotMinutes != 5 && slotMinutes != 15 && slotMinutes != 30) {
             throw new InvalidInputException("slot_minutes " + slotMinutes + " is not 5, 15 or 30");
         }
+        int goldShare = get(Parameter.GOLD_OPEN_PERMILLE);
+        int silverShare = get(Parameter.SILVER_OPEN_PERMILLE);
+        int bronzeShare = get(Parameter.BRONZE_OPEN_PERMILLE);
+        if (goldShare < silverShare || silverShare < bronzeShare) {
+            throw new InvalidInputException("gold_open_permille " + goldShare + ", silver_open_permille " + silverShare
+                    + " and bronze_open_permille " + bronzeShare + " must not increase");
+        }
     }
 
     public int get(Parameter parameter) {
@@ -43,6 +50,18 @@ public final class MarketParameters {
             newValues[index] = Parameter.values()[index].checkValue(value);
         });
         return new MarketParameters(newValues);
+    }
+
+    /** Returns a copy with no rent, holdback, advance share or rank: the first order to arrive gets the headroom. */
+    public MarketParameters toFirstCome() {
+        return withValues(Map.of(
+                Parameter.MAX_CURVE_RENT.getKey(), 0L,
+                Parameter.EXPECTED_RENT.getKey(), 0L,
+                Parameter.GOLD_OPEN_PERMILLE.getKey(), 1000L,
+                Parameter.SILVER_OPEN_PERMILLE.getKey(), 1000L,
+                Parameter.BRONZE_OPEN_PERMILLE.getKey(), 1000L,
+                Parameter.RANK_BY_SHORTFALL.getKey(), 0L,
+                Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L));
     }
 
     /** Returns every value by key. The log stores this whole map, so replay does not depend on defaults. */

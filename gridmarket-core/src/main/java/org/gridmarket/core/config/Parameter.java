@@ -9,6 +9,42 @@ public enum Parameter {
     SLOT_MINUTES(30, 5, 30),
     /** How far ahead slots can open. Fixed once a market exists. */
     HORIZON_HOURS(36, 1, 72),
+    /** How long before a slot starts all its headroom opens to the ranked queue. */
+    GATE_SECONDS(120, 0, 1800),
+    /** The price above which import rent is cut. The energy price itself is never changed. */
+    PRICE_CAP(600_000, 0, Limits.MAX_PRICE),
+    /** The price below which export rent is cut. */
+    PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
+    /** The rent at full utilisation, where rank takes over from price. */
+    MAX_CURVE_RENT(10_000, 0, Limits.MAX_PRICE),
+    /** The opening rent of a slot that is short every day. */
+    EXPECTED_RENT(5000, 0, Limits.MAX_PRICE),
+    /** The share of an allowance that each level may book at the full lead time. */
+    GOLD_OPEN_PERMILLE(850, 100, 1000),
+    SILVER_OPEN_PERMILLE(700, 100, 1000),
+    BRONZE_OPEN_PERMILLE(550, 100, 1000),
+    /** The lead time over which the rest of an allowance opens. */
+    HOLDBACK_MINUTES(240, 1, 4320),
+    /** 1 ranks the queue by level and shortfall; 0 ranks it by waiting time. */
+    RANK_BY_SHORTFALL(1, 0, 1),
+    /** The weight of silver's shortfall in a rank; bronze's is 1. */
+    SILVER_WEIGHT(4, 1, 1000),
+    /** The share of a home's history that is forgotten each day. */
+    SHORTFALL_DECAY_PERMILLE(70, 1, 1000),
+    /** The share of its remaining window in which a rank assumes that a queued order will be served. */
+    EXPECTED_SERVICE_PERMILLE(400, 0, 1000),
+    /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
+    ADVANCE_SHARE_GAIN(5, 0, 1000),
+    /** The typical daily demand, as a share of a day's headroom, above which a new market expects a shortage. */
+    COLD_START_PRESSURE_PERMILLE(350, 0, 1000),
+    /** The least relative change of a child's target that is signalled ahead of the gate. */
+    DEADBAND_PERMILLE(30, 0, 500),
+    /** The least real time between two rebuilds of a feeder's curves. */
+    CURVE_INTERVAL_MILLIS(500, 0, 60_000),
+    /** The real time that recalls and relief get to remove an excess before curtailment starts. */
+    CURTAILMENT_DELAY_MILLIS(750, 0, 60_000),
+    /** How long a market keeps the settlement of closed slots. Replay recomputes older ones. */
+    SETTLEMENT_RETENTION_DAYS(35, 1, 400),
     MAX_ORDERS_PER_DEVICE(64, 1, 1024);
 
     private final int defaultValue;

@@ -1,36 +1,77 @@
 package org.gridmarket.core.market;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.ShardClock;
 
 /**
  * A set of markets as one deterministic state machine, with no thread, clock, socket or disk. The same calls in the
  * same order give the same output and the same snapshot bytes. It is not thread-safe; queries change nothing.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class MarketShard {
-    public static final int TICK_MILLIS = 250;
-    public static final int MAX_QUOTE_AGE_MILLIS = 1000;
+    public static final int TICK_MILLIS = ShardClock.TICK_MILLIS;
+    public static final int MAX_QUOTE_AGE_MILLIS = ShardClock.MAX_QUOTE_AGE_MILLIS;
 
-    public MarketShard(ShardOutput output) {}
+    private final ShardContext context;
+    private final MarketRegistry markets = new MarketRegistry();
+    private final DeviceIndex deviceIndex = markets.getDeviceIndex();
+    private final OperationHandler operationHandler;
+    private final ShardQueries queries;
+    private final Deque<Market> snapshotQueue = new ArrayDeque<>();
+
+    public MarketShard(ShardOutput output) {
+        context = new ShardContext(output);
+        operationHandler = new OperationHandler(context, markets);
+        queries = new ShardQueries(context, markets);
+    }
 
     /**
-     * Stamps the inputs that follow. Neither clock goes back: an earlier value is ignored.
+     * Stamps the inputs that follow, and closes the slots that have ended, which emits their last events and their
+     * settlement. Neither clock goes back: an earlier value is ignored.
      *
      * @param term the leader's term; a new term voids all quotes, and may restart {@code monotonicMillis} anywhere
      * @param marketMillis market time, which selects and closes slots
      * @param monotonicMillis the leader's real monotonic time, which ages quotes and summaries
      */
     public void advanceClock(long term, long marketMillis, long monotonicMillis) {
-        throw new UnsupportedOperationException();
+        long slotMillis = context.rules.getParameters().getSlotMillis();
+        boolean slotEnded = marketMillis / slotMillis > context.clock.getMarketMillis() / slotMillis;
+        context.clock.advance(term, marketMillis, monotonicMillis);
+        if (slotEnded) {
+            wakeAllMarkets();
+        }
+    }
+
+    private void wakeAllMarkets() {
+        for (Market market : markets.listParentsFirst()) {
+            market.prepareForChange();
+        }
     }
 
     /** Runs one price round and issues the next quote version. Call it every {@link #TICK_MILLIS}, and first in a term. */
     public void tick() {
-        throw new UnsupportedOperationException();
+        context.clock.issueQuoteVersion();
+        long nowMillis = context.clock.getMarketMillis();
+        Market[] parentsFirst = markets.listParentsFirst();
+        for (int index = parentsFirst.length - 1; index >= 0; index--) {
+            if (parentsFirst[index].getIdleUntilMillis() <= nowMillis) {
+                parentsFirst[index].report();
+            }
+        }
+        for (Market market : parentsFirst) {
+            if (market.getIdleUntilMillis() <= nowMillis) {
+                market.allocate();
+            }
+        }
     }
 
     /**
@@ -38,41 +79,82 @@ public final class MarketShard {
      * A virtual-time driver may skip the ticks up to it, but must tick within 1 s before a command.
      */
     public long getIdleUntilMillis() {
-        throw new UnsupportedOperationException();
+        long idleUntilMillis = Long.MAX_VALUE;
+        Market[] parentsFirst = markets.listParentsFirst();
+        for (int index = 0; index < parentsFirst.length && idleUntilMillis > 0; index++) {
+            idleUntilMillis = Math.min(idleUntilMillis, parentsFirst[index].getIdleUntilMillis());
+        }
+        return Math.max(idleUntilMillis, context.clock.getMarketMillis());
     }
 
     public CommandOutcome execute(Command command) {
-        throw new UnsupportedOperationException();
+        int location = deviceIndex.find(command.deviceId());
+        if (location == DeviceIndex.ABSENT) {
+            return CommandOutcome.UNKNOWN_DEVICE;
+        }
+        Feeder feeder = deviceIndex.getFeeder(location);
+        int device = DeviceIndex.getRow(location);
+        long expectedSequence = feeder.getDevices().getNextCommandSequence(device);
+        if (command.sequence() < expectedSequence) {
+            return new CommandOutcome.Repeated(feeder.getDevices().getLastPosition(device));
+        }
+        if (command.sequence() > expectedSequence) {
+            return new CommandOutcome.Gap(expectedSequence);
+        }
+        deviceIndex.getMarket(location).prepareForChange();
+        feeder.decide(device, command);
+        return CommandOutcome.DECIDED;
     }
 
-    /** Applies {@code operation}, or throws {@link InvalidInputException} and changes nothing. */
+    /** Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it. */
     public void apply(Operation operation) {
-        throw new UnsupportedOperationException();
+        operationHandler.apply(operation);
     }
 
     /** Receives messages from other shards and passes signals down. A message for an absent market is dropped. */
     public void deliver(List<MarketMessage> messages) {
-        throw new UnsupportedOperationException();
+        for (MarketMessage message : messages) {
+            Market market = markets.find(message.recipientId());
+            Link link = market == null ? null : market.findLink(message.senderId());
+            if (market != null && link != null) {
+                market.receive(link, Update.decode(message.payload()));
+            }
+        }
     }
 
-    /** Returns the canonical encoding of one market, for a handoff or a comparison of replicas. */
+    /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */
     public byte[] encodeMarket(String marketId) {
-        throw new UnsupportedOperationException();
+        Codec writer = Codec.createWriter();
+        context.clock.transfer(writer);
+        markets.get(marketId).write(writer);
+        return writer.drainToArray();
     }
 
     /** Removes a market and its devices, as the source of a handoff. */
     public void removeMarket(String marketId) {
-        throw new UnsupportedOperationException();
+        Market market = markets.get(marketId);
+        wakeAllMarkets();
+        markets.remove(market);
     }
 
-    /** Adds a market from {@link #encodeMarket}, as the destination of a handoff. */
+    /** Adds a market from {@link #encodeMarket}, as the destination of a handoff. It voids this shard's quotes. */
     public void importMarket(byte[] encodedMarket) {
-        throw new UnsupportedOperationException();
+        Codec reader = Codec.createReader(ByteBuffer.wrap(encodedMarket));
+        ShardClock sourceClock = new ShardClock();
+        sourceClock.transfer(reader);
+        markets.add(Market.read(reader, context));
+        context.clock.advancePast(sourceClock);
+        wakeAllMarkets();
     }
 
     /** Replaces a device's last history position, after a handoff has copied its events. */
     public void setLastPosition(String deviceId, long position) {
-        throw new UnsupportedOperationException();
+        int location = deviceIndex.find(deviceId);
+        if (location == DeviceIndex.ABSENT) {
+            throw new InvalidInputException("device '" + deviceId + "' is not on this shard");
+        }
+        deviceIndex.getMarket(location).prepareForChange();
+        deviceIndex.getFeeder(location).getDevices().setLastPosition(DeviceIndex.getRow(location), position);
     }
 
     /**
@@ -81,20 +163,45 @@ public final class MarketShard {
      * only during the call.
      */
     public void startSnapshot(Consumer<ByteBuffer> sink) {
-        throw new UnsupportedOperationException();
+        snapshotQueue.clear();
+        for (Market market : markets.listParentsFirst()) {
+            market.snapshotPending = true;
+            snapshotQueue.add(market);
+        }
+        context.startSnapshot(sink, snapshotQueue.size());
     }
 
     /** Writes up to {@code marketCount} more markets, and returns whether the snapshot is complete. */
     public boolean continueSnapshot(int marketCount) {
-        throw new UnsupportedOperationException();
+        for (int writtenCount = 0; writtenCount < marketCount && !snapshotQueue.isEmpty(); ) {
+            Market market = snapshotQueue.remove();
+            if (market.snapshotPending) {
+                context.writeToSnapshot(market);
+                writtenCount++;
+            }
+        }
+        return snapshotQueue.isEmpty();
     }
 
     /** Rebuilds a shard from the chunks of a snapshot, header first. */
     public static MarketShard restore(Iterable<ByteBuffer> chunks, ShardOutput output) {
-        throw new UnsupportedOperationException();
+        MarketShard shard = new MarketShard(output);
+        int expectedCount = -1;
+        for (ByteBuffer chunk : chunks) {
+            if (expectedCount < 0) {
+                expectedCount = shard.context.transferHeader(Codec.createReader(chunk), 0);
+            } else {
+                shard.markets.add(Market.read(Codec.createReader(chunk), shard.context));
+            }
+        }
+        if (shard.markets.listParentsFirst().length != expectedCount) {
+            throw new InvalidInputException("the snapshot holds " + shard.markets.listParentsFirst().length
+                    + " markets, expected " + expectedCount);
+        }
+        return shard;
     }
 
     public ShardQueries getQueries() {
-        throw new UnsupportedOperationException();
+        return queries;
     }
 }

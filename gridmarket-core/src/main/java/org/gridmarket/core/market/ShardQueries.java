@@ -1,8 +1,17 @@
 package org.gridmarket.core.market;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
@@ -12,49 +21,87 @@ import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to a shard, on the shard's thread. A {@code find} method returns null for an unknown id. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ShardQueries {
+    private final ShardContext context;
+    private final MarketRegistry markets;
+    private final DeviceIndex deviceIndex;
+
+    ShardQueries(ShardContext context, MarketRegistry markets) {
+        this.context = context;
+        this.markets = markets;
+        deviceIndex = markets.getDeviceIndex();
+    }
+
     public long getMarketMillis() {
-        throw new UnsupportedOperationException();
+        return context.clock.getMarketMillis();
     }
 
     public MarketParameters getParameters() {
-        throw new UnsupportedOperationException();
+        return context.rules.getParameters();
     }
 
+    /** Returns the ids by depth, then alphabetically. */
     public List<String> listMarketIds() {
-        throw new UnsupportedOperationException();
+        return Arrays.stream(markets.listParentsFirst())
+                .map(market -> market.getNode().id())
+                .toList();
     }
 
     public List<MarketOverview> listMarkets() {
-        throw new UnsupportedOperationException();
+        return Arrays.stream(markets.listParentsFirst())
+                .map(market -> new MarketDescriber(market).describeOverview())
+                .toList();
     }
 
     /** Returns the last tick's quote. Its age is as of the last stamp; the caller adds the time since then. */
     public @Nullable Quote findQuote(String marketId) {
-        throw new UnsupportedOperationException();
+        Market market = markets.find(marketId);
+        return market == null ? null : new MarketDescriber(market).describeQuote();
     }
 
     public @Nullable MarketDetail findMarket(String marketId) {
-        throw new UnsupportedOperationException();
+        Market market = markets.find(marketId);
+        return market == null ? null : new MarketDescriber(market).describeDetail();
     }
 
     public @Nullable DeviceDetail findDevice(String deviceId) {
-        throw new UnsupportedOperationException();
+        int location = deviceIndex.find(deviceId);
+        return location == DeviceIndex.ABSENT
+                ? null
+                : deviceIndex.getFeeder(location).getQueries().describeDevice(DeviceIndex.getRow(location));
     }
 
     public @Nullable Explanation findExplanation(String deviceId, String orderId) {
-        throw new UnsupportedOperationException();
+        int location = deviceIndex.find(deviceId);
+        return location == DeviceIndex.ABSENT
+                ? null
+                : deviceIndex.getFeeder(location).getQueries().findExplanation(DeviceIndex.getRow(location), orderId);
     }
 
     /** Returns a feeder's devices in order of enrolment, removed ones included. */
     public List<Device> listDevices(String feederId) {
-        throw new UnsupportedOperationException();
+        Market market = markets.find(feederId);
+        if (market == null || !(market.getAllocator() instanceof Feeder feeder)) {
+            return List.of();
+        }
+        DeviceTable devices = feeder.getDevices();
+        return IntStream.range(0, devices.getDeviceCount())
+                .mapToObj(device -> devices.getAttributes(device, feederId))
+                .toList();
     }
 
-    /** Returns the devices of a home. It scans every home of the shard. */
+    /** Returns the devices of a home. It scans every device of the shard. */
     public List<DeviceDetail> listHomeDevices(String homeId) {
-        throw new UnsupportedOperationException();
+        List<DeviceDetail> details = new ArrayList<>();
+        forEachFeeder(feeder -> {
+            DeviceTable devices = feeder.getDevices();
+            for (int device = 0; device < devices.getDeviceCount(); device++) {
+                if (devices.hasHomeId(devices.getHome(device), homeId)) {
+                    details.add(feeder.getQueries().describeDevice(device));
+                }
+            }
+        });
+        return details;
     }
 
     /**
@@ -62,6 +109,24 @@ public final class ShardQueries {
      * [fromMillis, toMillis)}, ordered by slot and node. They cover exactly the events emitted so far.
      */
     public List<SettlementRow> listSettlement(long fromMillis, long toMillis) {
-        throw new UnsupportedOperationException();
+        Map<Long, Map<String, Money>> totals = new TreeMap<>();
+        forEachFeeder(feeder -> feeder.getQueries()
+                .forEachSettlementRow(
+                        fromMillis,
+                        toMillis,
+                        row -> totals.computeIfAbsent(row.slotStartMillis(), start -> new TreeMap<>())
+                                .merge(row.nodeId(), row.money(), Money::plus)));
+        List<SettlementRow> rows = new ArrayList<>();
+        totals.forEach((startMillis, nodes) ->
+                nodes.forEach((nodeId, money) -> rows.add(new SettlementRow(startMillis, nodeId, money))));
+        return rows;
+    }
+
+    private void forEachFeeder(Consumer<Feeder> action) {
+        for (Market market : markets.listParentsFirst()) {
+            if (market.getAllocator() instanceof Feeder feeder) {
+                action.accept(feeder);
+            }
+        }
     }
 }

@@ -1,0 +1,38 @@
+package org.gridmarket.core.allowance;
+
+import org.gridmarket.core.state.Codec;
+
+/** The part of a market that hands its allowance on: to orders at a feeder, and to children at any other node. */
+public interface Allocator {
+    /** Notes that the boundary or the capacity of {@code row} changed. */
+    void invalidate(int row);
+
+    /** Reconsiders every row, because the lead times or the rules changed. */
+    void review();
+
+    /** Finishes slot 0 and shifts all tables by one slot. The horizon still holds that slot. */
+    void closeSlot();
+
+    /** The upward half of a tick: brings the summary up to date and releases recalled allowance. */
+    void report();
+
+    /** The downward half of a tick: uses what the boundary allows. */
+    void allocate();
+
+    /** Returns the market time before which a tick has nothing to do here. */
+    long getIdleUntilMillis();
+
+    /** Returns what the market has promised in {@code row}: its position, or its children's allowances. */
+    long getExposure(int row);
+
+    /** Returns the committed flexible flow in {@code row}. */
+    int getPosition(int row);
+
+    /** Returns the quoted rent of {@code row}, in pence per MWh. */
+    int getRent(int row);
+
+    /** Returns whether a price may have changed since the last call. */
+    boolean pollPriceChange();
+
+    void transfer(Codec codec);
+}

@@ -1,0 +1,134 @@
+package org.gridmarket.core.allowance;
+
+import java.util.Objects;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * What a market may do, as set from above: its allowance, target and boundary price, combined with its own capacity.
+ * All powers are in W, in the direction of the row.
+ */
+public final class Boundary {
+    private final Horizon horizon;
+    private final Capacity capacity;
+    private final Link link;
+    private final int depth;
+
+    public Boundary(NetworkNode node, int depth, Horizon horizon) {
+        this.horizon = horizon;
+        this.depth = depth;
+        capacity = new Capacity(node, horizon);
+        link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
+    }
+
+    public Horizon getHorizon() {
+        return horizon;
+    }
+
+    public Capacity getCapacity() {
+        return capacity;
+    }
+
+    /** Returns the link to the parent. A root keeps its own summary in one too, and never sends it. */
+    public Link getLink() {
+        return link;
+    }
+
+    /** Returns the number of ancestors. */
+    public int getDepth() {
+        return depth;
+    }
+
+    public boolean isRoot() {
+        return depth == 0;
+    }
+
+    public boolean isOpen(int row) {
+        return link.getIncoming(row, Signal.TERMS) != 0;
+    }
+
+    public int getEnergyPrice(int row) {
+        return link.getIncoming(row, Signal.ENERGY_PRICE);
+    }
+
+    public int getRentLevel(int row) {
+        return Signal.getRentLevel(link.getIncoming(row, Signal.TERMS));
+    }
+
+    public int getOpenLevelCount(int row) {
+        return Signal.getOpenLevelCount(link.getIncoming(row, Signal.TERMS));
+    }
+
+    public int getBindingDepth(int row) {
+        return Signal.getBindingDepth(link.getIncoming(row, Signal.TERMS));
+    }
+
+    /** Returns granted minus released. A root needs no grant. */
+    public long getAllowance(int row) {
+        return isRoot()
+                ? Limits.MAX_FLEXIBLE_WATTS
+                : link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED);
+    }
+
+    public int getTarget(int row) {
+        return link.getIncoming(row, Signal.TARGET);
+    }
+
+    /** Returns what the market can expect to hold once grants and releases have caught up with its target. */
+    public int getBudget(int row) {
+        return Math.min(getTarget(row), capacity.getWatts(row));
+    }
+
+    /** Returns the exposure up to which the market may sell or grant. */
+    public long getTradingLimit(int row) {
+        return Math.min(getAllowance(row), getBudget(row));
+    }
+
+    /** Returns the exposure that is safe. Only a curtailment in the other direction may use it above the trading limit. */
+    public long getSafeLimit(int row) {
+        return Math.min(getAllowance(row), Math.max(0, capacity.getWatts(row)));
+    }
+
+    /** Returns the flow above which the market must curtail now, which is never negative. */
+    public long getCurtailmentLimit(int row) {
+        long ownLimit = capacity.isCurtailmentDue() ? capacity.getWatts(row) : Long.MAX_VALUE;
+        boolean mandatory = (link.getIncoming(row, Signal.TERMS) & Signal.MANDATORY) != 0;
+        return Math.max(0, mandatory ? Math.min(ownLimit, getTarget(row)) : ownLimit);
+    }
+
+    /** Returns the demand above which this market, and not an ancestor, is the constraint. */
+    public int getOwnLimit(int row) {
+        return isRoot() ? getBudget(row) : capacity.getWatts(row);
+    }
+
+    /** Returns the allowance above both the target and {@code exposure} to the parent. */
+    public void releaseUnused(int row, long exposure) {
+        long keptWatts = Math.max(getTarget(row), exposure);
+        long releasedWatts = getAllowance(row) - keptWatts;
+        if (releasedWatts > 0 && !isRoot()) {
+            link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
+            // An outdated floor above the allowance would read as a request to curtail the siblings.
+            link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
+        }
+    }
+
+    /** Opens a row of a root with the flow that supply covers, and returns whether anything changed. */
+    public boolean setSupply(int row, int supplyWatts, int energyPrice) {
+        boolean changed = link.setIncoming(row, Signal.TARGET, supplyWatts);
+        changed |= link.setIncoming(row, Signal.ENERGY_PRICE, energyPrice);
+        changed |= link.setIncoming(row, Signal.TERMS, Signal.packTerms(0, Summary.SERVICE_LEVEL_COUNT, 0));
+        return changed;
+    }
+
+    public void closeSlot() {
+        capacity.closeSlot();
+        link.closeSlot();
+    }
+
+    public void transfer(Codec codec) {
+        capacity.transfer(codec);
+        link.transfer(codec);
+    }
+}

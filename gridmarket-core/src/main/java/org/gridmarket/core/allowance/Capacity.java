@@ -1,0 +1,199 @@
+package org.gridmarket.core.allowance;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * The flexible flow that a node can carry, {@code limit - base load - margin}, and the progress of changes to it.
+ *
+ * <p>A change restricts new sales at once. It is effective when the committed flow fits and, for a forecast, when every
+ * ancestor has reserved it. Each new forecast in the subtree takes the next <i>forecast version</i>, which travels up
+ * in summaries and comes back in a signal once it is reserved.
+ */
+public final class Capacity {
+    private static final long NO_EXCESS = Long.MAX_VALUE;
+
+    private final Horizon horizon;
+    private final LimitSchedule limits;
+    private final Table watts;
+    private long marginWatts;
+    private Forecast requestedForecast = Forecast.EMPTY;
+
+    /** The node's own effective forecast, widened by every pending one. */
+    private Forecast ownForecast = Forecast.EMPTY;
+
+    private Forecast childrenForecast = Forecast.EMPTY;
+    private long requestedVersion;
+    private long effectiveVersion;
+    private long forecastVersion;
+    private long ownForecastVersion;
+    private long reservedForecastVersion;
+    private long excessSinceMillis = NO_EXCESS;
+
+    /** Whether a capacity has fallen since everything last fitted; only then can there be an excess. */
+    private boolean checkDue;
+
+    public Capacity(NetworkNode node, Horizon horizon) {
+        this.horizon = horizon;
+        limits = new LimitSchedule(node);
+        watts = new Table(horizon.getRowCount(), 1);
+    }
+
+    /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
+    public int getWatts(int row) {
+        return watts.get(row, 0);
+    }
+
+    /** Returns the lowest limit over what remains of the row's slot. */
+    public long getLimitWatts(int row) {
+        int slot = Horizon.toSlot(row);
+        long endMillis = horizon.getStartMillis(slot + 1);
+        long startMillis =
+                IntegerMath.clamp(horizon.getClock().getMarketMillis(), horizon.getStartMillis(slot), endMillis - 1);
+        return limits.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
+    }
+
+    /** Returns the subtree's base flow in the row's direction. */
+    public long getBaseWatts(int row) {
+        long millis = horizon.getStartMillis(Horizon.toSlot(row));
+        Direction direction = Horizon.toDirection(row);
+        return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
+    }
+
+    public long getMarginWatts() {
+        return marginWatts;
+    }
+
+    public Forecast getSubtreeForecast() {
+        return ownForecast.plus(childrenForecast);
+    }
+
+    public long getRequestedVersion() {
+        return requestedVersion;
+    }
+
+    public long getEffectiveVersion() {
+        return effectiveVersion;
+    }
+
+    public long getForecastVersion() {
+        return forecastVersion;
+    }
+
+    /** Returns the latest forecast version that this market and all its ancestors have reserved. */
+    public long getReservedForecastVersion() {
+        return reservedForecastVersion;
+    }
+
+    public void setLimits(long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts) {
+        limits.set(startMillis, endMillis, importLimitWatts, exportLimitWatts);
+        requestedVersion++;
+    }
+
+    public void setMargin(long newMarginWatts) {
+        marginWatts = newMarginWatts;
+        requestedVersion++;
+    }
+
+    /** Requests a forecast. It replaces the old one at once unless the market is {@code trading} on that. */
+    public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
+        requestedForecast =
+                requestedForecast.withLoads(loads, horizon.getClock().getMarketMillis());
+        ownForecast = trading ? ownForecast.spanWith(requestedForecast) : requestedForecast;
+        ownForecastVersion = ++forecastVersion;
+        requestedVersion++;
+    }
+
+    public void setChildrenForecast(Forecast forecast) {
+        childrenForecast = forecast;
+    }
+
+    /** Returns the forecast version that covers a child's new forecast. */
+    public long issueForecastVersion() {
+        return ++forecastVersion;
+    }
+
+    /** Recomputes every row, and passes the changed ones to {@code onChange}. */
+    public void recompute(IntConsumer onChange) {
+        limits.discardBefore(horizon.getClock().getMarketMillis());
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            long headroom = getLimitWatts(row) - getBaseWatts(row) - marginWatts;
+            int newWatts = (int) IntegerMath.clamp(headroom, -Limits.MAX_FLEXIBLE_WATTS, Limits.MAX_FLEXIBLE_WATTS);
+            if (newWatts != getWatts(row)) {
+                checkDue |= newWatts < getWatts(row);
+                watts.set(row, 0, newWatts);
+                onChange.accept(row);
+            }
+        }
+    }
+
+    /** Returns the most by which {@code exposure} exceeds the capacity of a row that can still change. */
+    public long computeExcessWatts(IntToLongFunction exposure) {
+        long excessWatts = 0;
+        for (int row = horizon.getFirstTradingRow(); checkDue && row < horizon.getRowCount(); row++) {
+            excessWatts = Math.max(excessWatts, exposure.applyAsLong(row) - Math.max(0, getWatts(row)));
+        }
+        return excessWatts;
+    }
+
+    /**
+     * Makes pending changes effective where it can, and returns whether it did.
+     *
+     * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
+     */
+    public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion) {
+        checkDue = computeExcessWatts(exposure) > 0;
+        if (checkDue) {
+            excessSinceMillis = Math.min(excessSinceMillis, horizon.getClock().getRealMillis());
+            return false;
+        }
+        excessSinceMillis = NO_EXCESS;
+        reservedForecastVersion = ancestorsReservedVersion;
+        if (effectiveVersion == requestedVersion || reservedForecastVersion < ownForecastVersion) {
+            return false;
+        }
+        effectiveVersion = requestedVersion;
+        ownForecast = requestedForecast;
+        return true;
+    }
+
+    public boolean hasExcess() {
+        return excessSinceMillis != NO_EXCESS;
+    }
+
+    /** Returns whether an excess has outlasted the time that recalls and relief get to remove it. */
+    public boolean isCurtailmentDue() {
+        return horizon.getClock().getRealMillis() - horizon.getRules().get(Parameter.CURTAILMENT_DELAY_MILLIS)
+                >= excessSinceMillis;
+    }
+
+    void closeSlot() {
+        watts.shiftRows(Horizon.ROWS_PER_SLOT);
+    }
+
+    public void transfer(Codec codec) {
+        limits.transfer(codec);
+        watts.transfer(codec);
+        marginWatts = codec.transfer(marginWatts);
+        requestedForecast = requestedForecast.transfer(codec);
+        ownForecast = ownForecast.transfer(codec);
+        childrenForecast = childrenForecast.transfer(codec);
+        requestedVersion = codec.transfer(requestedVersion);
+        effectiveVersion = codec.transfer(effectiveVersion);
+        forecastVersion = codec.transfer(forecastVersion);
+        ownForecastVersion = codec.transfer(ownForecastVersion);
+        reservedForecastVersion = codec.transfer(reservedForecastVersion);
+        excessSinceMillis = codec.transfer(excessSinceMillis);
+        checkDue = codec.transfer(checkDue);
+    }
+}

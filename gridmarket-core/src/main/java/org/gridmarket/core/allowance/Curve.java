@@ -1,0 +1,52 @@
+package org.gridmarket.core.allowance;
+
+import java.util.Arrays;
+import org.gridmarket.core.IntegerMath;
+
+/** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
+public final class Curve {
+    private final long[] columns = new long[Summary.RELEASED];
+    private final RankHistogram queue = new RankHistogram();
+
+    public void clear() {
+        Arrays.fill(columns, 0);
+        queue.clear();
+    }
+
+    public long get(int column) {
+        return columns[column];
+    }
+
+    public void add(int column, long watts) {
+        columns[column] += watts;
+    }
+
+    /** Returns the demand above the floor at the highest rent, from which the bands are cut. */
+    public RankHistogram getQueue() {
+        return queue;
+    }
+
+    /** Returns the highest rent level at which demand still exceeds {@code limitWatts}, so that none of it idles. */
+    public int findRentLevel(long limitWatts) {
+        int level = Summary.RENT_LEVEL_COUNT - 1;
+        while (level > 0 && columns[Summary.RENT_POINTS + level] <= limitWatts) {
+            level--;
+        }
+        return level;
+    }
+
+    /** Caps the curve at the market's capacity and writes it to the summary. */
+    public void publish(Boundary boundary, int row) {
+        long usableWatts = IntegerMath.clamp(boundary.getCapacity().getWatts(row), 0, columns[Summary.CAPACITY]);
+        long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
+        for (int column = Summary.CAPACITY; column < Summary.BAND_POINTS; column++) {
+            columns[column] = Math.min(columns[column], ceilingWatts);
+        }
+        queue.writeBands(columns, ceilingWatts - columns[Summary.FLOOR]);
+        Link link = boundary.getLink();
+        for (int column = 0; column < columns.length; column++) {
+            link.setOutgoing(
+                    row, column, (int) IntegerMath.clamp(columns[column], -Integer.MAX_VALUE, Integer.MAX_VALUE));
+        }
+    }
+}

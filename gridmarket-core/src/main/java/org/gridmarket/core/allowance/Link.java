@@ -1,0 +1,278 @@
+package org.gridmarket.core.allowance;
+
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of the connection between a market and its parent. It mirrors this end's table to the peer and holds the
+ * mirror of the peer's table.
+ *
+ * <p>An {@link Update} carries every row that changed since the last acknowledged version, and an update older than the
+ * latest one is ignored. A mirror therefore always equals a state that the peer really had, whichever messages are lost,
+ * repeated, delayed or reordered.
+ */
+public final class Link {
+    /** The age at which a summary earns no new grant, and a silent parent counts as cut off. */
+    public static final int MAX_AGE_MILLIS = 1500;
+
+    private static final int HEARTBEAT_MILLIS = 500;
+
+    private final String peerId;
+    private final Horizon horizon;
+    private final Table outgoing;
+    private final Table incoming;
+
+    /** For each outgoing row, the version of the first update that carries its latest change. */
+    private final Table changeVersions;
+
+    private long[] outgoingHeader;
+    private long[] incomingHeader;
+    private Forecast outgoingForecast = Forecast.EMPTY;
+    private Forecast incomingForecast = Forecast.EMPTY;
+    private long forecastChangeVersion;
+    private long lastChangeVersion = 1;
+    private long sentVersion;
+    private long acknowledgedVersion;
+    private long receivedVersion;
+    private long sentMillis;
+    private long receivedMillis;
+    private long peerStampMillis;
+    private long echoedMillis;
+    private long peerStartSecond;
+
+    /** Delivers to a peer on the same shard. It follows from placement, so it is not part of the state. */
+    private @Nullable Consumer<Update> localPeer;
+
+    private Link(String peerId, Horizon horizon, boolean toParent) {
+        this.peerId = peerId;
+        this.horizon = horizon;
+        outgoing = new Table(horizon.getRowCount(), toParent ? Summary.COLUMN_COUNT : Signal.COLUMN_COUNT);
+        incoming = new Table(horizon.getRowCount(), toParent ? Signal.COLUMN_COUNT : Summary.COLUMN_COUNT);
+        outgoingHeader = new long[toParent ? Summary.Header.LENGTH : Signal.Header.LENGTH];
+        incomingHeader = new long[toParent ? Signal.Header.LENGTH : Summary.Header.LENGTH];
+        changeVersions = new Table(horizon.getRowCount(), 2);
+    }
+
+    static Link createToParent(String parentId, Horizon horizon) {
+        return new Link(parentId, horizon, true);
+    }
+
+    public static Link createToChild(String childId, Horizon horizon) {
+        return new Link(childId, horizon, false);
+    }
+
+    public String getPeerId() {
+        return peerId;
+    }
+
+    public void setLocalPeer(@Nullable Consumer<Update> localPeer) {
+        this.localPeer = localPeer;
+    }
+
+    public int getIncoming(int row, int column) {
+        return incoming.get(row, column);
+    }
+
+    public long getIncomingLong(int row, int column) {
+        return incoming.getLong(row, column);
+    }
+
+    public long getIncomingHeader(int field) {
+        return incomingHeader[field];
+    }
+
+    public Forecast getIncomingForecast() {
+        return incomingForecast;
+    }
+
+    /** Writes the mirror of a root, which has no parent, and returns whether the value changed. */
+    boolean setIncoming(int row, int column, int value) {
+        boolean changed = incoming.get(row, column) != value;
+        incoming.set(row, column, value);
+        return changed;
+    }
+
+    public int getOutgoing(int row, int column) {
+        return outgoing.get(row, column);
+    }
+
+    public long getOutgoingLong(int row, int column) {
+        return outgoing.getLong(row, column);
+    }
+
+    public long getOutgoingHeader(int field) {
+        return outgoingHeader[field];
+    }
+
+    public void setOutgoing(int row, int column, int value) {
+        if (outgoing.get(row, column) != value) {
+            outgoing.set(row, column, value);
+            markRowChanged(row);
+        }
+    }
+
+    public void addOutgoingLong(int row, int column, long increment) {
+        outgoing.addLong(row, column, increment);
+        markRowChanged(row);
+    }
+
+    public void setOutgoingHeader(int field, long value) {
+        if (outgoingHeader[field] != value) {
+            outgoingHeader[field] = value;
+            markChanged();
+        }
+    }
+
+    public void setOutgoingForecast(Forecast forecast) {
+        outgoingForecast = forecast;
+        forecastChangeVersion = markChanged();
+    }
+
+    private void markRowChanged(int row) {
+        changeVersions.setLong(row, 0, markChanged());
+    }
+
+    private long markChanged() {
+        lastChangeVersion = sentVersion + 1;
+        return lastChangeVersion;
+    }
+
+    public boolean hasSent() {
+        return sentVersion > 0;
+    }
+
+    public boolean hasReceived() {
+        return receivedVersion > 0;
+    }
+
+    /** Returns whether the peer's last update answers one that this end sent recently, by this end's clock. */
+    public boolean isFresh() {
+        return localPeer != null || horizon.getClock().getRealMillis() - echoedMillis <= MAX_AGE_MILLIS;
+    }
+
+    /** Returns the time since the peer's last update. A peer on the same shard is never behind. */
+    public long getSilenceMillis() {
+        return localPeer != null ? 0 : horizon.getClock().getRealMillis() - receivedMillis;
+    }
+
+    /** Returns whether the link has no change to send and needs no heartbeat. */
+    public boolean isIdle() {
+        return localPeer != null && acknowledgedVersion >= lastChangeVersion;
+    }
+
+    /** Sends an update if there is a change or a heartbeat is due. {@code network} takes it to a remote peer. */
+    public void flush(BiConsumer<String, Update> network) {
+        if (localPeer != null) {
+            if (!isIdle()) {
+                Update update = createUpdate();
+                acknowledgedVersion = sentVersion;
+                localPeer.accept(update);
+            }
+        } else if (lastChangeVersion > sentVersion
+                || horizon.getClock().getRealMillis() - sentMillis >= HEARTBEAT_MILLIS - ShardClock.TICK_MILLIS / 2) {
+            network.accept(peerId, createUpdate());
+        }
+    }
+
+    private Update createUpdate() {
+        sentMillis = horizon.getClock().getRealMillis();
+        Update update = new Update();
+        update.version = ++sentVersion;
+        update.acknowledgedVersion = receivedVersion;
+        update.stampMillis = sentMillis;
+        update.echoedMillis = peerStampMillis;
+        update.startSecond = horizon.getStartSecond(0);
+        update.notBeforeSecond = horizon.getTradingSecond();
+        update.header = outgoingHeader.clone();
+        update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
+        update.rows = copyUnacknowledgedRows();
+        return update;
+    }
+
+    private int[] copyUnacknowledgedRows() {
+        int rowCount = 0;
+        for (int row = 0; row < outgoing.getRowCount(); row++) {
+            rowCount += changeVersions.getLong(row, 0) > acknowledgedVersion ? 1 : 0;
+        }
+        int stride = outgoing.getColumnCount() + 1;
+        int[] rows = new int[rowCount * stride];
+        for (int row = 0, offset = 0; offset < rows.length; row++) {
+            if (changeVersions.getLong(row, 0) > acknowledgedVersion) {
+                rows[offset] = row;
+                outgoing.copyRowTo(row, rows, offset + 1);
+                offset += stride;
+            }
+        }
+        return rows;
+    }
+
+    /** Applies {@code update} unless a later one has arrived, and passes each row in it to {@code onRow}. */
+    public void receive(Update update, IntConsumer onRow) {
+        if (update.version <= receivedVersion) {
+            return;
+        }
+        receivedVersion = update.version;
+        receivedMillis = horizon.getClock().getRealMillis();
+        acknowledgedVersion = Math.max(acknowledgedVersion, update.acknowledgedVersion);
+        peerStampMillis = update.stampMillis;
+        echoedMillis = update.echoedMillis;
+        incomingHeader = update.header;
+        incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
+        horizon.deferTradingTo(update.notBeforeSecond);
+        followPeerHorizon(update.startSecond);
+
+        int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
+        for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
+            int row = update.rows[offset] + rowShift;
+            if (row >= 0 && row < incoming.getRowCount()) {
+                incoming.copyRowFrom(row, update.rows, offset + 1);
+                onRow.accept(row);
+            }
+        }
+    }
+
+    /** Resends the slots that have entered the peer's horizon: while its clock lagged, it dropped their rows. */
+    private void followPeerHorizon(long newPeerStartSecond) {
+        long horizonSeconds = (long) horizon.getSlotCount() * horizon.getSlotSeconds();
+        int firstRow = horizon.countSlotsBefore(peerStartSecond + horizonSeconds) * Horizon.ROWS_PER_SLOT;
+        int endRow = horizon.countSlotsBefore(newPeerStartSecond + horizonSeconds) * Horizon.ROWS_PER_SLOT;
+        for (int row = firstRow; row < endRow; row++) {
+            markRowChanged(row);
+        }
+        peerStartSecond = newPeerStartSecond;
+    }
+
+    public void closeSlot() {
+        outgoing.shiftRows(Horizon.ROWS_PER_SLOT);
+        incoming.shiftRows(Horizon.ROWS_PER_SLOT);
+        changeVersions.shiftRows(Horizon.ROWS_PER_SLOT);
+        markChanged();
+    }
+
+    public void transfer(Codec codec) {
+        outgoing.transfer(codec);
+        incoming.transfer(codec);
+        changeVersions.transfer(codec);
+        outgoingHeader = codec.transfer(outgoingHeader);
+        incomingHeader = codec.transfer(incomingHeader);
+        outgoingForecast = outgoingForecast.transfer(codec);
+        incomingForecast = incomingForecast.transfer(codec);
+        forecastChangeVersion = codec.transfer(forecastChangeVersion);
+        lastChangeVersion = codec.transfer(lastChangeVersion);
+        sentVersion = codec.transfer(sentVersion);
+        acknowledgedVersion = codec.transfer(acknowledgedVersion);
+        receivedVersion = codec.transfer(receivedVersion);
+        sentMillis = codec.transfer(sentMillis);
+        receivedMillis = codec.transfer(receivedMillis);
+        peerStampMillis = codec.transfer(peerStampMillis);
+        echoedMillis = codec.transfer(echoedMillis);
+        peerStartSecond = codec.transfer(peerStartSecond);
+    }
+}

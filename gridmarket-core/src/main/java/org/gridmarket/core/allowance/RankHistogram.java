@@ -1,0 +1,97 @@
+package org.gridmarket.core.allowance;
+
+import java.util.Arrays;
+
+/** Requested power by rank, highest rank first. It is scratch space for building and clearing curves. */
+public final class RankHistogram {
+    /** Ranks from this one up never share a band with lower ones. */
+    public static final int PRIORITY_RANK = 1 << 30;
+
+    private int[] ranks = new int[16];
+    private long[] watts = new long[16];
+    private int size;
+    private long totalWatts;
+
+    public void clear() {
+        size = 0;
+        totalWatts = 0;
+    }
+
+    public long getTotalWatts() {
+        return totalWatts;
+    }
+
+    public void add(int rank, long addedWatts) {
+        if (addedWatts <= 0) {
+            return;
+        }
+        int index = findIndex(rank);
+        if (index == size || ranks[index] != rank) {
+            insert(index, rank);
+        }
+        watts[index] += addedWatts;
+        totalWatts += addedWatts;
+    }
+
+    private int findIndex(int rank) {
+        int low = 0;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (ranks[middle] > rank) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void insert(int index, int rank) {
+        if (size == ranks.length) {
+            ranks = Arrays.copyOf(ranks, size * 2);
+            watts = Arrays.copyOf(watts, size * 2);
+        }
+        System.arraycopy(ranks, index, ranks, index + 1, size - index);
+        System.arraycopy(watts, index, watts, index + 1, size - index);
+        ranks[index] = rank;
+        watts[index] = 0;
+        size++;
+    }
+
+    /** Returns the highest rank whose demand {@code availableWatts} does not cover in full, or -1 if it covers all. */
+    public int findMarginalRank(long availableWatts) {
+        long coveredWatts = 0;
+        for (int index = 0; index < size; index++) {
+            coveredWatts += watts[index];
+            if (coveredWatts > availableWatts) {
+                return ranks[index];
+            }
+        }
+        return -1;
+    }
+
+    /**
+     * Cuts the best {@code maxWatts} into bands of about equal power, and writes them above the floor in {@code
+     * columns}. Quantiles keep their resolution when all ranks converge, as fair rationing makes them.
+     */
+    void writeBands(long[] columns, long maxWatts) {
+        long remainingWatts = Math.min(maxWatts, totalWatts);
+        int index = 0;
+        for (int band = Summary.BAND_COUNT - 1; band >= 0; band--) {
+            long bandWatts = 0;
+            long rankSum = 0;
+            if (remainingWatts > 0) {
+                long goalWatts = size - index <= band + 1 ? 1 : Math.max(1, remainingWatts / (band + 1));
+                int lowestRank = band > 0 && ranks[index] >= PRIORITY_RANK ? PRIORITY_RANK : 0;
+                for (; bandWatts < goalWatts && ranks[index] >= lowestRank; index++) {
+                    long takenWatts = Math.min(watts[index], remainingWatts - bandWatts);
+                    bandWatts += takenWatts;
+                    rankSum += takenWatts * ranks[index];
+                }
+            }
+            remainingWatts -= bandWatts;
+            columns[Summary.BAND_POINTS + band] = columns[Summary.BAND_POINTS + band + 1] + bandWatts;
+            columns[Summary.BAND_RANKS + band] = bandWatts == 0 ? 0 : rankSum / bandWatts;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package org.gridmarket.core.allowance;
+
+/** The layout of what a market tells each child: one table row for each slot and direction, and a header. */
+public final class Signal {
+    /** The total allowance that the parent has granted, a long. */
+    public static final int GRANTED = 0;
+
+    /** The allowance that the child should hold. It releases what lies above both this and its floor. */
+    public static final int TARGET = 2;
+
+    public static final int ENERGY_PRICE = 3;
+
+    /** The result of {@link #packTerms}, with {@link #MANDATORY}. It is 0 until the slot opens. */
+    public static final int TERMS = 4;
+
+    static final int COLUMN_COUNT = 5;
+
+    /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
+    public static final int MANDATORY = 2;
+
+    private static final int OPEN = 1;
+
+    private Signal() {}
+
+    /**
+     * Packs the terms of an open slot.
+     *
+     * @param rentLevel the highest rent level of the ancestors
+     * @param openLevelCount how many service levels, from gold, are clear of the ancestors' holdback
+     * @param bindingDepth the depth of the ancestor that sets the rent or, without rent, the holdback
+     */
+    public static int packTerms(int rentLevel, int openLevelCount, int bindingDepth) {
+        return OPEN | (rentLevel << 4) | (openLevelCount << 8) | (bindingDepth << 16);
+    }
+
+    static int getRentLevel(int terms) {
+        return (terms >> 4) & 0xF;
+    }
+
+    static int getOpenLevelCount(int terms) {
+        return (terms >> 8) & 0xF;
+    }
+
+    static int getBindingDepth(int terms) {
+        return terms >> 16;
+    }
+
+    /** Header fields. Those from {@link #PRESSURE_PERMILLE} on are maxima over the ancestors. */
+    public static final class Header {
+        /** The child's latest forecast version that all its ancestors have reserved. */
+        public static final int RESERVED_FORECAST_VERSION = 0;
+
+        /** By direction, typical daily demand as a share of a day's headroom. */
+        public static final int PRESSURE_PERMILLE = 1;
+
+        /** By group, the mean shortfall behind an ancestor that has rationed lately. */
+        public static final int SHORTFALL_PPM = PRESSURE_PERMILLE + 2;
+
+        public static final int LENGTH = SHORTFALL_PPM + Summary.Header.GROUP_COUNT;
+
+        private Header() {}
+    }
+}

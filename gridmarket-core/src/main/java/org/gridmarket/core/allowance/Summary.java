@@ -1,0 +1,82 @@
+package org.gridmarket.core.allowance;
+
+import org.gridmarket.core.network.Direction;
+
+/**
+ * The layout of what a market tells its parent: one table row for each slot and direction, and a header.
+ *
+ * <p>The columns from {@link #CAPACITY} to {@link #FLOOR} are powers that never increase. They give the allowance that
+ * the market requests as headroom gets scarcer.
+ */
+public final class Summary {
+    public static final int RENT_LEVEL_COUNT = 8;
+    public static final int BAND_COUNT = 8;
+    public static final int SERVICE_LEVEL_COUNT = 3;
+
+    /** The most that the subtree could use. */
+    public static final int CAPACITY = 0;
+
+    /** By rent level, the allowance at which sold and price-eligible queued demand pays at most that rent. */
+    public static final int RENT_POINTS = CAPACITY + 1;
+
+    /** By rank band, lowest first, the floor plus the demand at the highest rent in that band or a better one. */
+    public static final int BAND_POINTS = RENT_POINTS + RENT_LEVEL_COUNT;
+
+    /** The allowance that the market cannot do without: its position, plus what a blocked curtailment needs. */
+    public static final int FLOOR = BAND_POINTS + BAND_COUNT;
+
+    /** The mean rank of each band. */
+    public static final int BAND_RANKS = FLOOR + 1;
+
+    /** By service level, the sold power, which orders curtailment between children. */
+    public static final int SOLD = BAND_RANKS + BAND_COUNT;
+
+    /** The net energy as mean power over the slot. Prices follow it, so a short fill moves them little. */
+    public static final int MEAN_WATTS = SOLD + SERVICE_LEVEL_COUNT;
+
+    /** The headroom that fills take. */
+    public static final int POSITION = MEAN_WATTS + 1;
+
+    /** The total allowance that the child has returned, a long. */
+    public static final int RELEASED = POSITION + 1;
+
+    static final int COLUMN_COUNT = RELEASED + 2;
+
+    private Summary() {}
+
+    /** Header fields. A parent sums those from {@link #DEVICE_COUNT} on over its children. */
+    public static final class Header {
+        public static final int FORECAST_VERSION = 0;
+
+        /** The subtree has closed every slot that starts before this second. */
+        public static final int FINAL_SECOND = 1;
+
+        public static final int DEVICE_COUNT = 2;
+        public static final int LIVE_ORDER_COUNT = 3;
+        public static final int QUEUED_ORDER_COUNT = 4;
+        public static final int CHARGED = 5;
+        public static final int PAID_TO_DEVICES = 6;
+        public static final int PAID_TO_SUPPLY = 7;
+        public static final int RENT = 8;
+
+        /** By direction, the daily energy that is typical of the enrolled devices. */
+        public static final int TYPICAL_DAILY_WH = 9;
+
+        /** By {@link #toGroup group}, the decayed demand. */
+        public static final int DEMAND_WH = TYPICAL_DAILY_WH + 2;
+
+        public static final int GROUP_COUNT = 2 * SERVICE_LEVEL_COUNT;
+
+        /** By group, the decayed demand that was not served. */
+        public static final int UNSERVED_WH = DEMAND_WH + GROUP_COUNT;
+
+        public static final int LENGTH = UNSERVED_WH + GROUP_COUNT;
+
+        private Header() {}
+
+        /** Returns the index of one service level in one direction. */
+        public static int toGroup(Direction direction, int level) {
+            return direction.getIndex() * SERVICE_LEVEL_COUNT + level;
+        }
+    }
+}

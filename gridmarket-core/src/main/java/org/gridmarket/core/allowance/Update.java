@@ -1,0 +1,68 @@
+package org.gridmarket.core.allowance;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.gridmarket.core.state.Codec;
+import org.jspecify.annotations.Nullable;
+
+/** One summary or signal: every row that the receiver has not acknowledged, and the whole header. */
+public final class Update {
+    long version;
+    long acknowledgedVersion;
+
+    /** The sender's real time, and the latest such stamp that it had from the receiver. */
+    long stampMillis;
+
+    long echoedMillis;
+
+    /** The start of the sender's slot 0. */
+    long startSecond;
+
+    long notBeforeSecond;
+    long[] header = new long[0];
+
+    @Nullable
+    Forecast forecast;
+
+    /** For each row, its index followed by its columns. */
+    int[] rows = new int[0];
+
+    Update() {}
+
+    public static Update decode(byte[] bytes) {
+        Update update = new Update();
+        update.transfer(Codec.createReader(ByteBuffer.wrap(bytes)));
+        return update;
+    }
+
+    public byte[] encode(Codec writer) {
+        transfer(writer);
+        return writer.drainToArray();
+    }
+
+    public boolean hasForecast() {
+        return forecast != null;
+    }
+
+    private void transfer(Codec codec) {
+        version = codec.transfer(version);
+        acknowledgedVersion = codec.transfer(acknowledgedVersion);
+        stampMillis = codec.transfer(stampMillis);
+        echoedMillis = codec.transfer(echoedMillis);
+        startSecond = codec.transfer(startSecond);
+        notBeforeSecond = codec.transfer(notBeforeSecond);
+        header = codec.transfer(header);
+        if (codec.transfer(hasForecast())) {
+            forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).transfer(codec);
+        }
+        int length = codec.transfer(rows.length);
+        if (codec.isReading()) {
+            rows = new int[length];
+        }
+        // Neighbouring points of a curve are often equal, so their differences encode to one byte.
+        for (int index = 0, previous = 0; index < length; index++) {
+            previous += codec.transfer(rows[index] - previous);
+            rows[index] = previous;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package org.gridmarket.core.book;
+
+import java.util.BitSet;
+import java.util.List;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.fairness.Rationing;
+import org.gridmarket.core.fairness.ShortageMemory;
+import org.gridmarket.core.fairness.ShortfallHistory;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.order.UnsettledOrderIds;
+import org.gridmarket.core.pricing.MarketMaker;
+import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** The state of one feeder's market. The other classes of this package each apply one group of rules to it. */
+final class Book {
+    final String feederId;
+    final Boundary boundary;
+    final Horizon horizon;
+    final Workspace workspace;
+    final DeviceTable devices = new DeviceTable();
+    final OrderTable orders = new OrderTable();
+    final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
+    final ShortfallHistory history = new ShortfallHistory();
+    final ShortageMemory shortages;
+    final Rationing rationing;
+    final Positions positions;
+    final Ledger ledger;
+    final MarketMaker maker;
+    final Offers offers;
+
+    /** By direction, the slots whose curve in the summary is out of date. */
+    final BitSet[] staleCurves = {new BitSet(), new BitSet()};
+
+    Book(List<String> pathIds, Boundary boundary, Workspace workspace) {
+        this.boundary = boundary;
+        this.workspace = workspace;
+        feederId = pathIds.get(pathIds.size() - 1);
+        horizon = boundary.getHorizon();
+        shortages = new ShortageMemory(horizon);
+        rationing = new Rationing(boundary, orders, history, shortages);
+        positions = new Positions(horizon);
+        ledger = new Ledger(horizon, pathIds);
+        maker = new MarketMaker(boundary, ledger);
+        offers = new Offers(boundary, maker, positions, orders);
+    }
+
+    /** Returns the first second of the order's window that can still be traded. */
+    long getWindowStart(int order) {
+        return Math.max(orders.getEarliestStart(order), horizon.getTradingSecond());
+    }
+
+    /** Returns the first slot of the order's remaining window; it is never above {@link #getEndSlot}. */
+    int getFirstSlot(int order) {
+        return Math.min(horizon.getSlot(getWindowStart(order)), getEndSlot(order));
+    }
+
+    int getEndSlot(int order) {
+        return horizon.countSlotsBefore(orders.getDeadline(order));
+    }
+
+    OrderStatus getStatus(int order) {
+        if (orders.isCancelled(order)) {
+            return OrderStatus.CANCELLED;
+        }
+        if (orders.getUnfilledWh(order) == 0) {
+            return OrderStatus.FILLED;
+        }
+        return orders.getFilledWh(order) > 0 ? OrderStatus.PARTIAL : OrderStatus.QUEUED;
+    }
+
+    /** Loads the order's undelivered fills into the workspace, for reading. */
+    Schedule readSchedule(int order) {
+        orders.loadSchedule(order, workspace.schedule);
+        workspace.schedule.dropBefore(horizon.getTradingSecond());
+        return workspace.schedule;
+    }
+
+    void markCurveStale(int row) {
+        staleCurves[Horizon.toDirection(row).getIndex()].set(Horizon.toSlot(row));
+    }
+
+    /** Makes the next pass over the queue consider the order's whole window. */
+    void markWindowImproved(int order) {
+        offers.markImproved(getFirstSlot(order), getEndSlot(order));
+    }
+
+    void transfer(Codec codec) {
+        devices.transfer(codec);
+        orders.transfer(codec);
+        unsettledIds.transfer(codec);
+        history.transfer(codec);
+        shortages.transfer(codec);
+        positions.transfer(codec);
+        ledger.transfer(codec);
+        maker.transfer(codec);
+        offers.transfer(codec);
+        for (BitSet slots : staleCurves) {
+            codec.transferBits(slots);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** Decides a device's command, and emits the decision as one event. */
+final class CommandHandler {
+    private final Book book;
+    private final OrderTable orders;
+    private final Trader trader;
+    private final Matcher matcher;
+    private final Releaser releaser;
+    private final OrderCloser closer;
+
+    CommandHandler(Book book, Trader trader, Matcher matcher, Releaser releaser, OrderCloser closer) {
+        this.book = book;
+        this.trader = trader;
+        this.matcher = matcher;
+        this.releaser = releaser;
+        this.closer = closer;
+        orders = book.orders;
+    }
+
+    void decide(int device, Command command) {
+        book.devices.consumeCommandSequence(device);
+        int order = orders.find(device, book.devices.getHome(device), command.orderId());
+        OrderTerms terms = command.terms();
+        RefusalReason refusal = findRefusal(device, order, command);
+        if (refusal == null && terms != null) {
+            if (order == OrderTable.NONE) {
+                order = orders.add(device, book.devices.getHome(device), command.orderId(), terms.side());
+            }
+            if (command.quoteVersion() != Command.NO_QUOTE && !canFillWhole(order, terms, command.quoteVersion())) {
+                refusal = RefusalReason.QUOTE_UNFILLABLE;
+                if (command.action() == Action.PLACE) {
+                    orders.remove(order);
+                }
+            }
+        }
+        if (refusal == null) {
+            accept(order, command);
+        } else {
+            book.workspace.event.setRefusal(command.orderId(), refusal);
+            book.workspace.event.emit(book, device, EventType.REFUSED, command);
+        }
+    }
+
+    private @Nullable RefusalReason findRefusal(int device, int order, Command command) {
+        if (command.action() != Action.PLACE && (order == OrderTable.NONE || orders.isCancelled(order))) {
+            return RefusalReason.UNKNOWN_ORDER;
+        }
+        OrderTerms terms = command.terms();
+        if (terms == null) {
+            return null;
+        }
+        if (book.devices.isRemoved(device)) {
+            return RefusalReason.DEVICE_REMOVED;
+        }
+        if (command.quoteVersion() != Command.NO_QUOTE
+                && !book.horizon.getClock().isQuoteValid(command.quoteVersion())) {
+            return RefusalReason.QUOTE_EXPIRED;
+        }
+        if (terms.deadlineMillis() <= book.horizon.getClock().getMarketMillis()) {
+            return RefusalReason.DEADLINE_PASSED;
+        }
+        if (command.action() == Action.AMEND) {
+            return terms.side() == orders.getSide(order) ? null : RefusalReason.SIDE_CHANGED;
+        }
+        if (order != OrderTable.NONE || book.unsettledIds.contains(device, command.orderId())) {
+            return RefusalReason.DUPLICATE_ORDER_ID;
+        }
+        if (book.devices.getRatingWatts(device, terms.side().getDirection()) == 0) {
+            return RefusalReason.DIRECTION_UNSUPPORTED;
+        }
+        int orderCount = orders.countOfDevice(device, book.devices.getHome(device));
+        return orderCount < book.horizon.getRules().get(Parameter.MAX_ORDERS_PER_DEVICE)
+                ? null
+                : RefusalReason.TOO_MANY_ORDERS;
+    }
+
+    /** Tries {@code terms} on the order without trading, and leaves the order as it was. */
+    private boolean canFillWhole(int order, OrderTerms terms, long quoteVersion) {
+        int[] savedRow = orders.copyRow(order);
+        setTerms(order, terms);
+        long keptWh = releaser.previewRelease(order);
+        boolean fillable =
+                keptWh >= 0 && keptWh + matcher.computeFillableWh(order, keptWh, quoteVersion) >= terms.energyWh();
+        orders.restoreRow(order, savedRow);
+        return fillable;
+    }
+
+    private void setTerms(int order, OrderTerms terms) {
+        int ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
+        orders.setTerms(order, terms, ratingWatts, book.horizon.getTradingSecond());
+    }
+
+    private void accept(int order, Command command) {
+        closer.accrueDenial(order, book.horizon.getTradingSecond());
+        trader.begin(order);
+        OrderTerms terms = command.terms();
+        if (terms == null) {
+            orders.setCancelled(order);
+        } else {
+            setTerms(order, terms);
+        }
+        releaser.releaseExcess(order);
+        if (!book.horizon.getClock().isCurrentQuoteValid()) {
+            book.markWindowImproved(order);
+        } else if (terms != null) {
+            matcher.fill(order, command.quoteVersion());
+        }
+        trader.commit(order);
+        trader.emit(order, toEventType(command.action()), command);
+        closer.closeIfReleased(order);
+    }
+
+    private static EventType toEventType(Action action) {
+        return switch (action) {
+            case PLACE -> EventType.ACCEPTED;
+            case AMEND -> EventType.AMENDED;
+            case CANCEL -> EventType.CANCELLED;
+        };
+    }
+}

@@ -1,0 +1,112 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Takes fills back, lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
+ * refunded and returns to the queue.
+ *
+ * <p>If flow elsewhere relies on the fills, the feeder raises its floor in the opposite direction instead. Its ancestors
+ * then curtail that flow and grant the headroom, and a later tick finishes the curtailment here.
+ */
+final class Curtailer {
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final Trader trader;
+    private final Schedule schedule;
+    private boolean blocked;
+
+    Curtailer(Book book, Trader trader) {
+        this.book = book;
+        this.trader = trader;
+        orders = book.orders;
+        horizon = book.horizon;
+        schedule = book.workspace.schedule;
+    }
+
+    /** Returns whether a curtailment waits for headroom. */
+    boolean isBlocked() {
+        return blocked;
+    }
+
+    /** Curtails what is due, and returns whether the parent needs a new summary at once. */
+    boolean curtail() {
+        if (!blocked && !hasExcess()) {
+            return false;
+        }
+        RankedOrders holders = book.workspace.rankedOrders;
+        holders.select(book, order -> orders.isLive(order) && holdsExcess(order));
+        for (int index = holders.size() - 1; index >= 0; index--) {
+            curtailOrder(holders.get(index));
+        }
+        blocked = false;
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : (int) getOwnExcessWatts(row);
+            blocked |= remainingWatts > 0;
+            if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
+                book.markCurveStale(Horizon.toOppositeRow(row));
+            }
+        }
+        return true;
+    }
+
+    private boolean hasExcess() {
+        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
+            if (getOwnExcessWatts(row) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long getOwnExcessWatts(int row) {
+        return getWattsAboveLimit(row, book.positions.getWatts(row));
+    }
+
+    private long getWattsAboveLimit(int row, long watts) {
+        return watts <= 0 ? 0 : Math.max(0, watts - book.boundary.getCurtailmentLimit(row));
+    }
+
+    /** A fill that gives no relief must also yield the headroom that a curtailment in the other direction waits for. */
+    private long getExcessWatts(int order, int fill) {
+        int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
+        if (row < horizon.getFirstTradingRow()) {
+            return 0;
+        }
+        return schedule.givesRelief(fill) || !blocked
+                ? getOwnExcessWatts(row)
+                : getWattsAboveLimit(row, book.positions.getWatts(row) + getOwnExcessWatts(Horizon.toOppositeRow(row)));
+    }
+
+    private boolean holdsExcess(int order) {
+        orders.loadSchedule(order, schedule);
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (getExcessWatts(order, fill) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void curtailOrder(int order) {
+        trader.begin(order);
+        boolean curtailed = false;
+        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+            curtailed |= trader.reduce(order, fill, getExcessWatts(order, fill), FillKind.CURTAILMENT) > 0;
+        }
+        trader.commitAndEmitChanges(order, EventType.CURTAILED);
+        if (curtailed) {
+            book.markWindowImproved(order);
+        }
+    }
+
+    void transfer(Codec codec) {
+        blocked = codec.transfer(blocked);
+    }
+}

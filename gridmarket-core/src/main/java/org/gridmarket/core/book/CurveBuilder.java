@@ -1,0 +1,167 @@
+package org.gridmarket.core.book;
+
+import java.util.BitSet;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.time.Horizon;
+
+/** Turns a feeder's position and queue into the curves of its summary. */
+final class CurveBuilder {
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final Matcher matcher;
+    private final QueuedDemand demand;
+    private final Curve curve;
+
+    CurveBuilder(Book book, Matcher matcher) {
+        this.book = book;
+        this.matcher = matcher;
+        orders = book.orders;
+        horizon = book.horizon;
+        demand = book.workspace.queuedDemand;
+        curve = book.workspace.curve;
+    }
+
+    boolean hasStaleCurves() {
+        return !book.staleCurves[0].isEmpty() || !book.staleCurves[1].isEmpty();
+    }
+
+    void publishStaleCurves() {
+        for (Direction direction : Direction.BOTH) {
+            BitSet slots = book.staleCurves[direction.getIndex()];
+            if (!slots.isEmpty()) {
+                collectDemand(direction, slots);
+                for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+                    publishCurve(Horizon.toRow(slot, direction));
+                }
+                slots.clear();
+            }
+        }
+    }
+
+    private void collectDemand(Direction direction, BitSet slots) {
+        demand.clear(horizon.getSlotCount());
+        if (orders.getQueuedCount(direction) + orders.getReleasePendingCount() == 0) {
+            return;
+        }
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isQueued(order) && orders.getDirection(order) == direction) {
+                addOrder(order, slots);
+            } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
+                addPendingRelease(order);
+            }
+        }
+    }
+
+    /** An order requests all the power it can use in a ranked slot. Further ahead, its energy is spread evenly. */
+    private void addOrder(int order, BitSet slots) {
+        int endSlot = book.getEndSlot(order);
+        int slot = horizon.getSlot(book.getWindowStart(order));
+        for (; slot < endSlot && horizon.isRanked(slot); slot++) {
+            if (slots.get(slot)) {
+                book.readSchedule(order);
+                book.workspace.homeBookings.load(book, order);
+                addRequest(order, slot, matcher.computeRequestedWatts(order, slot));
+            }
+        }
+        long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
+        if (slot >= endSlot || windowSeconds <= 0) {
+            return;
+        }
+        long watts = Math.min(
+                orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
+        if (orders.hasLimitPrice(order)) {
+            for (slot = slots.nextSetBit(slot); slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
+                addRequest(order, slot, watts);
+            }
+        } else {
+            demand.addAtLevel(slot, endSlot, orders.getLevel(order), watts);
+        }
+    }
+
+    private void addRequest(int order, int slot, long watts) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        int rentLevel = RentLadder.TOP_LEVEL;
+        while (orders.hasLimitPrice(order)
+                && rentLevel >= 0
+                && book.maker.computeCostAtLevel(row, rentLevel) > orders.getMaxCost(order)) {
+            rentLevel--;
+        }
+        if (watts == 0 || rentLevel < 0) {
+            return;
+        }
+        if (rentLevel < RentLadder.TOP_LEVEL) {
+            demand.addPriceLimited(slot, rentLevel, watts);
+        } else if (horizon.isRanked(slot)) {
+            demand.addRanked(slot, book.rationing.computeRank(order), (int) watts);
+        } else {
+            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+        }
+    }
+
+    private void addPendingRelease(int order) {
+        Schedule schedule = book.readSchedule(order);
+        ReleasePlan plan = book.workspace.releasePlan;
+        plan.compute(orders, order, schedule);
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (schedule.givesRelief(fill)) {
+                demand.addRelease(horizon.getSlot(schedule.getStart(fill)), plan.getReleasedWatts(schedule, fill));
+            }
+        }
+    }
+
+    private void publishCurve(int row) {
+        int slot = Horizon.toSlot(row);
+        curve.clear();
+        curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
+        curve.add(Summary.FLOOR, book.positions.getFloor(row));
+        curve.add(Summary.POSITION, book.positions.getWatts(row));
+        curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
+        }
+        demand.copyRanksTo(curve.getQueue(), slot, book);
+        long queuedWatts = curve.getQueue().getTotalWatts();
+        for (int rentLevel = RentLadder.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
+            queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
+            curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));
+        }
+        if (horizon.isRanked(slot)
+                && book.maker.setGateLevel(row, curve.findRentLevel(book.boundary.getOwnLimit(row)))) {
+            book.offers.refresh(row);
+            book.offers.refresh(Horizon.toOppositeRow(row));
+        }
+        curve.publish(book.boundary, row);
+        book.boundary.releaseUnused(row, book.positions.getFloor(row));
+    }
+
+    /**
+     * Returns the allowance to request at {@code rentLevel}. Ahead of the gate it includes slack, so that the feeder's own
+     * rent stays at that level, and it is never negative, so that only real demand can put a seller under an obligation.
+     */
+    private long computeRentPoint(int slot, int rentLevel, long queuedWatts) {
+        long demandWatts = curve.get(Summary.FLOOR) + queuedWatts;
+        if (horizon.isRanked(slot)) {
+            return demandWatts;
+        }
+        if (demandWatts <= 0) {
+            return 0;
+        }
+        long watts = Math.max(
+                demandWatts, RentLadder.computeAllowance(curve.get(Summary.MEAN_WATTS) + queuedWatts, rentLevel));
+        if (rentLevel > 0 || queuedWatts == 0) {
+            return watts;
+        }
+        long openPermille = horizon.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
+        return Math.max(watts, demandWatts * IntegerMath.PERMILLE / openPermille);
+    }
+}

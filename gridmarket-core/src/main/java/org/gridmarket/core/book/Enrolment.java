@@ -1,0 +1,99 @@
+package org.gridmarket.core.book;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.state.Codec;
+
+/** Adds devices to a feeder and removes them. */
+public final class Enrolment {
+    private final Book book;
+    private final DeviceTable devices;
+    private long activeDeviceCount;
+
+    /** By direction, the daily energy that is typical of the active devices. */
+    private long[] typicalDailyWh = new long[2];
+
+    Enrolment(Book book) {
+        this.book = book;
+        devices = book.devices;
+    }
+
+    /** Appends {@code newDevices}, whose ids must be new, to the device table. It adds none if a limit is exceeded. */
+    public void enrol(List<Device> newDevices) {
+        Limits.checkRange(
+                "device count of feeder '" + book.feederId + "'",
+                (long) devices.getDeviceCount() + newDevices.size(),
+                0,
+                Limits.MAX_DEVICES_PER_FEEDER);
+        Map<String, Integer> homesById = new HashMap<>();
+        Map<String, Integer> deviceCountsByHomeId = new HashMap<>();
+        for (int device = 0; device < devices.getDeviceCount(); device++) {
+            String homeId = devices.getHomeId(devices.getHome(device));
+            homesById.put(homeId, devices.getHome(device));
+            deviceCountsByHomeId.merge(homeId, 1, Integer::sum);
+        }
+        for (Device device : newDevices) {
+            if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > Limits.MAX_DEVICES_PER_HOME) {
+                throw new InvalidInputException(
+                        "home '" + device.homeId() + "' has more than " + Limits.MAX_DEVICES_PER_HOME + " devices");
+            }
+        }
+        for (Device device : newDevices) {
+            countDevice(devices.addDevice(device, homesById.computeIfAbsent(device.homeId(), this::addHome)), 1);
+        }
+    }
+
+    private int addHome(String homeId) {
+        book.orders.addHome();
+        book.history.addHome();
+        return devices.addHome(homeId);
+    }
+
+    /** Removes a device, which takes its orders out of the queue, or restores it. */
+    public void setRemoved(int device, boolean removed) {
+        if (devices.isRemoved(device) == removed) {
+            return;
+        }
+        devices.setRemoved(device, removed);
+        countDevice(device, removed ? -1 : 1);
+        Trader trader = new Trader(book);
+        for (int order = book.orders.getFirstOfHome(devices.getHome(device));
+                order != OrderTable.NONE;
+                order = book.orders.getNextOfHome(order)) {
+            trader.begin(order);
+            trader.commit(order);
+            book.markWindowImproved(order);
+        }
+    }
+
+    private void countDevice(int device, int sign) {
+        activeDeviceCount += sign;
+        for (Direction direction : Direction.BOTH) {
+            typicalDailyWh[direction.getIndex()] += sign
+                    * ScarcityOutlook.estimateDailyWh(
+                            devices.getKind(device), devices.getRatingWatts(device, direction));
+        }
+    }
+
+    void report(Link link) {
+        link.setOutgoingHeader(Summary.Header.DEVICE_COUNT, activeDeviceCount);
+        for (int index = 0; index < typicalDailyWh.length; index++) {
+            link.setOutgoingHeader(Summary.Header.TYPICAL_DAILY_WH + index, typicalDailyWh[index]);
+        }
+    }
+
+    void transfer(Codec codec) {
+        activeDeviceCount = codec.transfer(activeDeviceCount);
+        typicalDailyWh = codec.transfer(typicalDailyWh);
+    }
+}

@@ -1,0 +1,202 @@
+package org.gridmarket.core.book;
+
+import java.util.BitSet;
+import java.util.List;
+import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
+
+/** The market of a leaf node. It decides commands inside its allowance at once, and serves its queue on ticks. */
+public final class Feeder implements Allocator {
+    private final Book book;
+    private final Horizon horizon;
+    private final Matcher matcher;
+    private final OrderCloser closer;
+    private final CommandHandler commandHandler;
+    private final QueueServer queueServer;
+    private final Crosser crosser;
+    private final Curtailer curtailer;
+    private final CurveBuilder curveBuilder;
+    private final Enrolment enrolment;
+    private final BookQueries queries;
+
+    /** The rows whose boundary changed since the last report. */
+    private final BitSet invalidatedRows = new BitSet();
+
+    /** The real time before which stale curves wait, which bounds the rate of summaries. */
+    private long nextCurveMillis;
+
+    /** @param pathIds the markets from the root down to this one */
+    public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
+        book = new Book(pathIds, boundary, workspace);
+        horizon = boundary.getHorizon();
+        Trader trader = new Trader(book);
+        Releaser releaser = new Releaser(book, trader);
+        matcher = new Matcher(book, trader, quotes);
+        closer = new OrderCloser(book, trader);
+        commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
+        queueServer = new QueueServer(book, trader, matcher, releaser, closer);
+        crosser = new Crosser(book, trader, matcher);
+        curtailer = new Curtailer(book, trader);
+        curveBuilder = new CurveBuilder(book, matcher);
+        enrolment = new Enrolment(book);
+        queries = new BookQueries(book, matcher, quotes, pathIds);
+    }
+
+    public DeviceTable getDevices() {
+        return book.devices;
+    }
+
+    public Enrolment getEnrolment() {
+        return enrolment;
+    }
+
+    public BookQueries getQueries() {
+        return queries;
+    }
+
+    /** Decides {@code command}, which must carry the device's next sequence, and emits exactly one event. */
+    public void decide(int device, Command command) {
+        commandHandler.decide(device, command);
+    }
+
+    @Override
+    public void invalidate(int row) {
+        invalidatedRows.set(row);
+        book.offers.refresh(row);
+        book.offers.refresh(Horizon.toOppositeRow(row));
+        book.offers.markPriceChanged();
+        book.markCurveStale(row);
+    }
+
+    @Override
+    public void review() {
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            book.maker.setExpectedRent(row, book.shortages.getExpectedRent(row), book.shortages.getBindingDepth(row));
+        }
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            book.offers.refresh(row);
+            book.markCurveStale(row);
+        }
+        book.offers.markPriceChanged();
+        book.offers.markImproved(0, horizon.getSlotCount());
+        nextCurveMillis = 0;
+    }
+
+    @Override
+    public void closeSlot() {
+        long endSecond = horizon.getEndSecond(0);
+        for (int order = 0; order < book.orders.getRowCount(); order++) {
+            if (book.orders.isQueued(order)) {
+                closer.accrueDenial(order, endSecond);
+            }
+        }
+        closer.expireOrders(endSecond);
+        for (Direction direction : Direction.BOTH) {
+            if (book.boundary.isOpen(Horizon.toRow(1, direction))) {
+                book.shortages.recordOccurrence(Horizon.toRow(1, direction));
+            }
+        }
+        if (endSecond % Horizon.SECONDS_PER_DAY == 0) {
+            book.history.decay(horizon.getRules().get(Parameter.SHORTFALL_DECAY_PERMILLE));
+        }
+        book.unsettledIds.removeSettled(endSecond);
+        book.ledger.closeSlot(book.workspace.output::onSettled);
+        book.positions.closeSlot();
+        book.maker.closeSlot();
+        book.offers.closeSlot();
+    }
+
+    @Override
+    public void report() {
+        ShardClock clock = horizon.getClock();
+        closer.expireOrders(clock.getMarketMillis() / 1000);
+        for (int row = invalidatedRows.nextSetBit(0); row >= 0; row = invalidatedRows.nextSetBit(row + 1)) {
+            book.boundary.releaseUnused(row, book.positions.getFloor(row));
+        }
+        invalidatedRows.clear();
+        if (curveBuilder.hasStaleCurves() && clock.getRealMillis() >= nextCurveMillis) {
+            nextCurveMillis = clock.getRealMillis()
+                    + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
+                    - ShardClock.TICK_MILLIS / 2;
+            curveBuilder.publishStaleCurves();
+        }
+        if (!curveBuilder.hasStaleCurves()) {
+            reportTotals(book.boundary.getLink());
+        }
+    }
+
+    private void reportTotals(Link link) {
+        Money money = book.ledger.getTotals();
+        link.setOutgoingHeader(Summary.Header.FINAL_SECOND, horizon.getStartSecond(0));
+        link.setOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT, book.orders.getLiveCount());
+        link.setOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT, book.orders.getQueuedCount());
+        link.setOutgoingHeader(Summary.Header.CHARGED, money.charged());
+        link.setOutgoingHeader(Summary.Header.PAID_TO_DEVICES, money.paidToDevices());
+        link.setOutgoingHeader(Summary.Header.PAID_TO_SUPPLY, money.paidToSupply());
+        link.setOutgoingHeader(Summary.Header.RENT, money.rent());
+        enrolment.report(link);
+        book.history.report(link);
+    }
+
+    @Override
+    public void allocate() {
+        matcher.updateColdStart();
+        if (curtailer.curtail()) {
+            nextCurveMillis = 0;
+        }
+        queueServer.servePendingReleases();
+        queueServer.serveOrders();
+        crosser.crossQueues();
+    }
+
+    @Override
+    public long getIdleUntilMillis() {
+        boolean busy = curveBuilder.hasStaleCurves()
+                || book.offers.hasImprovedRows()
+                || !invalidatedRows.isEmpty()
+                || curtailer.isBlocked();
+        return busy ? 0 : closer.getNextExpiryMillis();
+    }
+
+    @Override
+    public long getExposure(int row) {
+        return getPosition(row);
+    }
+
+    @Override
+    public int getPosition(int row) {
+        return book.positions.getWatts(row);
+    }
+
+    @Override
+    public int getRent(int row) {
+        return book.maker.getQuotedRent(row);
+    }
+
+    @Override
+    public boolean pollPriceChange() {
+        return book.offers.pollPriceChange();
+    }
+
+    @Override
+    public void transfer(Codec codec) {
+        book.transfer(codec);
+        matcher.transfer(codec);
+        closer.transfer(codec);
+        curtailer.transfer(codec);
+        enrolment.transfer(codec);
+        codec.transferBits(invalidatedRows);
+        nextCurveMillis = codec.transfer(nextCurveMillis);
+    }
+}

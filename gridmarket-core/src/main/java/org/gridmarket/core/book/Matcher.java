@@ -1,0 +1,190 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.fairness.Rationing;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
+final class Matcher {
+    private final Book book;
+    private final Trader trader;
+    private final QuoteHistory quotes;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final Schedule schedule;
+    private final Segments segments;
+    private final HomeBookings homeBookings;
+
+    /** By direction, the result of {@link Rationing#computeColdDeferredPpm} at the last tick. */
+    private long[] coldDeferredPpm = new long[2];
+
+    Matcher(Book book, Trader trader, QuoteHistory quotes) {
+        this.book = book;
+        this.trader = trader;
+        this.quotes = quotes;
+        orders = book.orders;
+        horizon = book.horizon;
+        schedule = book.workspace.schedule;
+        segments = book.workspace.segments;
+        homeBookings = book.workspace.homeBookings;
+    }
+
+    void updateColdStart() {
+        for (Direction direction : Direction.BOTH) {
+            coldDeferredPpm[direction.getIndex()] = book.rationing.computeColdDeferredPpm(direction);
+        }
+    }
+
+    long computeAdvanceLimitWh(int order) {
+        return book.rationing.computeAdvanceLimitWh(
+                order, coldDeferredPpm[orders.getDirection(order).getIndex()]);
+    }
+
+    boolean isLimitedByAdvanceShare(int row) {
+        return !horizon.hasReachedGate(Horizon.toSlot(row)) && book.shortages.isShortageExpected(row);
+    }
+
+    /** Fills what it can of the order in the open transaction, at no worse than the prices of {@code quoteVersion}. */
+    void fill(int order, long quoteVersion) {
+        if (orders.getUnfilledWh(order) == 0) {
+            return;
+        }
+        collectSegments(order, quoteVersion);
+        long advanceWh = segments.size() == 0 ? 0 : computeAdvanceLimitWh(order) - orders.getFilledWh(order);
+        while (segments.size() > 0 && orders.getUnfilledWh(order) > 0 && !schedule.isFull()) {
+            int segment = segments.pollCheapest();
+            long unfilledWh = orders.getUnfilledWh(order);
+            if (advanceWh >= unfilledWh || !isLimitedByAdvanceShare(toRow(order, segment))) {
+                fillSegment(order, segment, unfilledWh, quoteVersion);
+            } else if (advanceWh > 0) {
+                advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
+            }
+        }
+    }
+
+    private long fillSegment(int order, int segment, long maxWh, long quoteVersion) {
+        long maxWatts = computeMaxWatts(order, segment);
+        long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh, quoteVersion);
+        if (energyWh > 0) {
+            int seconds = segments.getSeconds(segment);
+            long totalWh = segments.getHeldWh(segment) + energyWh;
+            // The last watts add no whole Wh, but taking them leaves no unusable remainder of headroom.
+            long watts = totalWh == Units.computeEnergyWh(maxWatts, seconds)
+                    ? maxWatts
+                    : Units.computePowerWatts(totalWh, seconds);
+            trader.increase(order, segments.getSlot(segment), segments.getStart(segment), seconds, (int) watts, false);
+        }
+        return energyWh;
+    }
+
+    /** Returns a lower bound on what {@link #fill} would add to the workspace's schedule, which holds {@code filledWh}. */
+    long computeFillableWh(int order, long filledWh, long quoteVersion) {
+        collectSegments(order, quoteVersion);
+        long limitedWh = 0;
+        long unlimitedWh = 0;
+        for (int segment = 0; segment < Math.min(segments.size(), Schedule.MAX_SIZE - schedule.size()); segment++) {
+            // The segments of one slot share its headroom, so only the first is certain.
+            if (segment == 0 || segments.getSlot(segment) != segments.getSlot(segment - 1)) {
+                long energyWh = computeAvailableWh(
+                        order, segment, computeMaxWatts(order, segment), Long.MAX_VALUE, quoteVersion);
+                boolean limited = isLimitedByAdvanceShare(toRow(order, segment));
+                limitedWh += limited ? energyWh : 0;
+                unlimitedWh += limited ? 0 : energyWh;
+            }
+        }
+        return unlimitedWh + IntegerMath.clamp(computeAdvanceLimitWh(order) - filledWh, 0, limitedWh);
+    }
+
+    private long computeMaxWatts(int order, int segment) {
+        long headroom = Math.max(0, book.offers.getHeadroom(toRow(order, segment), orders.getLevel(order)));
+        return Math.min(homeBookings.getMaxWatts(segments.getSlot(segment)), segments.getHeldWatts(segment) + headroom);
+    }
+
+    private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh, long quoteVersion) {
+        long energyWh = Math.min(
+                maxWh, Units.computeEnergyWh(maxWatts, segments.getSeconds(segment)) - segments.getHeldWh(segment));
+        return energyWh <= 0
+                ? 0
+                : book.maker.limitByCost(
+                        toRow(order, segment), energyWh, getMaxCost(order, segments.getSlot(segment), quoteVersion));
+    }
+
+    private int toRow(int order, int segment) {
+        return Horizon.toRow(segments.getSlot(segment), orders.getDirection(order));
+    }
+
+    private int getMaxCost(int order, int slot, long quoteVersion) {
+        if (quoteVersion == Command.NO_QUOTE) {
+            return orders.getMaxCost(order);
+        }
+        int price = quotes.getPrice(quoteVersion, slot);
+        return price == QuoteHistory.NO_PRICE
+                ? Integer.MIN_VALUE
+                : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
+    }
+
+    private void collectSegments(int order, long quoteVersion) {
+        segments.clear();
+        homeBookings.load(book, order);
+        long windowStart = book.getWindowStart(order);
+        int endSlot = book.getEndSlot(order);
+        int fill = 0;
+        for (int slot = horizon.getSlot(windowStart); slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            int cost = Math.max(book.offers.getCost(row), homeBookings.getCostFloor(slot));
+            if (book.offers.isOpenTo(row, orders.getLevel(order)) && cost <= getMaxCost(order, slot, quoteVersion)) {
+                long start = Math.max(windowStart, horizon.getStartSecond(slot));
+                fill = collectSlotSegments(
+                        slot, start, Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)), cost, fill);
+            }
+        }
+    }
+
+    /** Splits {@code [start, end)} at the fills from {@code firstFill} on, and returns the fill at which it stopped. */
+    private int collectSlotSegments(int slot, long start, long end, int cost, int firstFill) {
+        int fill = firstFill;
+        long gapStart = start;
+        for (; fill < schedule.size() && schedule.getStart(fill) < end; fill++) {
+            if (gapStart < schedule.getStart(fill)) {
+                segments.add(slot, gapStart, schedule.getStart(fill), 0, cost);
+            }
+            if (schedule.getStart(fill) >= start
+                    && schedule.getEnd(fill) <= end
+                    && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
+                segments.add(slot, schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill), cost);
+            }
+            gapStart = Math.max(gapStart, schedule.getEnd(fill));
+        }
+        if (gapStart < end) {
+            segments.add(slot, gapStart, end, 0, cost);
+        }
+        return fill;
+    }
+
+    /**
+     * Returns the further power that the order would take in {@code slot} if headroom were unlimited. The workspace must
+     * hold the order's schedule and home bookings.
+     */
+    long computeRequestedWatts(int order, int slot) {
+        long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
+        long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
+        if (start >= end || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+            return 0;
+        }
+        int heldWatts = schedule.getPeakWatts(start, end);
+        long completeWatts = Units.computePowerWatts(
+                Units.computeEnergyWh(heldWatts, end - start) + orders.getUnfilledWh(order), end - start);
+        return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
+    }
+
+    void transfer(Codec codec) {
+        coldDeferredPpm = codec.transfer(coldDeferredPpm);
+    }
+}

@@ -1,0 +1,120 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** Ends orders, and records what each was served and denied in its home's history. */
+final class OrderCloser {
+    /** An order that lacks less than this share at its deadline is no sign of shortage. */
+    private static final int MIN_SHORTAGE_PERMILLE = 20;
+
+    private final Book book;
+    private final Trader trader;
+    private final OrderTable orders;
+    private final Horizon horizon;
+
+    /** No live order expires before this second. */
+    private long nextExpirySecond = Limits.MAX_TIME_MILLIS / 1000;
+
+    OrderCloser(Book book, Trader trader) {
+        this.book = book;
+        this.trader = trader;
+        orders = book.orders;
+        horizon = book.horizon;
+    }
+
+    void scheduleExpiry(long second) {
+        nextExpirySecond = Math.min(nextExpirySecond, second);
+    }
+
+    long getNextExpiryMillis() {
+        return nextExpirySecond * 1000;
+    }
+
+    /**
+     * Adds what the order could have taken in the current slot up to {@code untilSecond}, at the slot's price, to its
+     * denied energy. Only denied energy can count as unserved, so an infeasible or underpriced request earns no rank.
+     */
+    void accrueDenial(int order, long untilSecond) {
+        int row = Horizon.toRow(0, orders.getDirection(order));
+        long start = Math.max(
+                horizon.getStartSecond(0), Math.max(orders.getWaitingSince(order), orders.getEarliestStart(order)));
+        long end = Math.min(untilSecond, Math.min(orders.getDeadline(order), horizon.getEndSecond(0)));
+        long deniedWh = 0;
+        if (orders.isQueued(order) && start < end && book.boundary.isOpen(row)) {
+            HomeBookings homeBookings = book.workspace.homeBookings;
+            homeBookings.load(book, order);
+            orders.loadSchedule(order, book.workspace.schedule);
+            long watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
+            if (watts > 0
+                    && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
+                deniedWh = Units.computeEnergyWh(watts, end - start) / homeBookings.getWaitingOrderCount();
+                book.shortages.recordDenial(row, book.maker.getBindingDepth(row));
+            }
+        }
+        orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));
+    }
+
+    /** Ends the orders whose deadline is at or before {@code second}. */
+    void expireOrders(long second) {
+        if (second < nextExpirySecond) {
+            return;
+        }
+        nextExpirySecond = Limits.MAX_TIME_MILLIS / 1000;
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (!orders.isLive(order)) {
+                continue;
+            }
+            if (orders.getDeadline(order) > second) {
+                scheduleExpiry(orders.getDeadline(order));
+            } else if (!orders.isReleasePending(order)) {
+                expire(order);
+            }
+        }
+    }
+
+    private void expire(int order) {
+        accrueDenial(order, orders.getDeadline(order));
+        trader.begin(order);
+        trader.commit(order);
+        if (orders.getUnfilledWh(order) > 0) {
+            trader.emit(order, EventType.EXPIRED, null);
+        }
+        long unservedWh = orders.getDeniedWh(order);
+        if (unservedWh * IntegerMath.PERMILLE > (long) orders.getEnergyWh(order) * MIN_SHORTAGE_PERMILLE) {
+            book.shortages.recordUnservedOrder(orders.getEarliestStart(order), orders.getDirection(order));
+        }
+        remove(order, unservedWh);
+    }
+
+    /** Ends the order if it is cancelled and holds no more fills; otherwise makes sure that it will expire. */
+    void closeIfReleased(int order) {
+        if (orders.isCancelled(order) && !orders.isReleasePending(order)) {
+            remove(order, 0);
+        } else {
+            scheduleExpiry(orders.getDeadline(order));
+        }
+    }
+
+    private void remove(int order, long unservedWh) {
+        book.history.record(
+                orders.getHome(order),
+                orders.getDirection(order),
+                orders.getLevel(order),
+                orders.getFilledWh(order),
+                unservedWh);
+        if (orders.getUnsettledUntil(order) > horizon.getStartSecond(0)) {
+            book.unsettledIds.add(orders.getDevice(order), orders.getId(order), orders.getUnsettledUntil(order));
+        }
+        orders.remove(order);
+    }
+
+    void transfer(Codec codec) {
+        nextExpirySecond = codec.transfer(nextExpirySecond);
+    }
+}

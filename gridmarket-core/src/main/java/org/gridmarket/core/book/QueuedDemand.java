@@ -1,0 +1,75 @@
+package org.gridmarket.core.book;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.gridmarket.core.allowance.RankHistogram;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.fairness.Rationing;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.time.Horizon;
+
+/** The queued power of one direction by slot, sorted by the rent that it accepts and by rank. It is scratch space. */
+final class QueuedDemand {
+    /** By rent level below the top one, the demand that accepts that rent and no more. */
+    private final long[][] priceLimitedWatts = new long[RentLadder.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
+
+    /** By service level, the demand that accepts any rent, in slots that are not ranked yet. */
+    private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT];
+
+    private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
+
+    /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
+    private final IntArrayList rankedRequests = new IntArrayList();
+
+    void clear(int slotCount) {
+        for (long[] watts : priceLimitedWatts) {
+            Arrays.fill(watts, 0, slotCount, 0);
+        }
+        for (long[] watts : levelWatts) {
+            Arrays.fill(watts, 0, slotCount, 0);
+        }
+        Arrays.fill(releaseWatts, 0, slotCount, 0);
+        rankedRequests.clear();
+    }
+
+    void addPriceLimited(int slot, int rentLevel, long watts) {
+        priceLimitedWatts[rentLevel][slot] += watts;
+    }
+
+    void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
+        long[] totals = levelWatts[level];
+        for (int slot = firstSlot; slot < endSlot; slot++) {
+            totals[slot] += watts;
+        }
+    }
+
+    void addRanked(int slot, int rank, int watts) {
+        rankedRequests.add(slot);
+        rankedRequests.add(rank);
+        rankedRequests.add(watts);
+    }
+
+    void addRelease(int slot, long watts) {
+        releaseWatts[slot] += watts;
+    }
+
+    long getPriceLimitedWatts(int slot, int rentLevel) {
+        return rentLevel == RentLadder.TOP_LEVEL ? 0 : priceLimitedWatts[rentLevel][slot];
+    }
+
+    /** Adds the demand of {@code slot} that accepts any rent to {@code histogram}. */
+    void copyRanksTo(RankHistogram histogram, int slot, Book book) {
+        histogram.add(Rationing.RELEASE_RANK, releaseWatts[slot]);
+        if (book.horizon.isRanked(slot)) {
+            for (int index = 0; index < rankedRequests.size(); index += 3) {
+                if (rankedRequests.getInt(index) == slot) {
+                    histogram.add(rankedRequests.getInt(index + 1), rankedRequests.getInt(index + 2));
+                }
+            }
+        } else {
+            for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+                histogram.add(book.rationing.getLevelRank(level), levelWatts[level][slot]);
+            }
+        }
+    }
+}

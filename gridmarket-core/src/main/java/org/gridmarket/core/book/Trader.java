@@ -1,0 +1,211 @@
+package org.gridmarket.core.book;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.settlement.Posting;
+import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes changes to one order's schedule, and is the only writer of positions and money. A transaction is {@link
+ * #begin}, any number of {@link #increase} and {@link #reduce}, {@link #commit}, and usually {@link #emit}.
+ */
+final class Trader {
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final Schedule schedule;
+    private final EventBuffer event;
+
+    Trader(Book book) {
+        this.book = book;
+        orders = book.orders;
+        horizon = book.horizon;
+        schedule = book.workspace.schedule;
+        event = book.workspace.event;
+    }
+
+    /** Loads the order's undelivered fills. A fill that has ended inside the current slot returns its headroom. */
+    void begin(int order) {
+        markDemandStale(order);
+        orders.loadSchedule(order, schedule);
+        long nowSecond = horizon.getTradingSecond();
+        for (int fill = 0; fill < schedule.size() && schedule.getEnd(fill) <= nowSecond; fill++) {
+            int slot = horizon.getSlot(schedule.getStart(fill));
+            if (slot >= 0 && schedule.getEnd(fill) < horizon.getEndSecond(slot)) {
+                movePosition(order, slot, -schedule.getWatts(fill), false);
+            }
+        }
+        schedule.dropBefore(nowSecond);
+    }
+
+    /** Raises the order's power in one segment to {@code watts}. The order's {@link HomeBookings} must be loaded. */
+    void increase(int order, int slot, long startSecond, int seconds, int watts, boolean crossed) {
+        boolean givesRelief = startSecond <= Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond())
+                && startSecond + seconds == horizon.getEndSecond(slot);
+        change(order, slot, schedule.findOrInsert(startSecond, seconds, givesRelief), watts, FillKind.FILL, crossed);
+        orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
+        if (!crossed) {
+            checkPosition(Horizon.toRow(slot, orders.getDirection(order)));
+        }
+    }
+
+    /**
+     * Lowers a fill by up to {@code watts}, and returns by how much. This is a reverse trade: it stops where the flow
+     * that relies on the fill's relief would exceed the headroom.
+     */
+    int reduce(int order, int fill, long watts, FillKind kind) {
+        int slot = horizon.getSlot(schedule.getStart(fill));
+        long reducedWatts = Math.min(watts, schedule.getWatts(fill));
+        reducedWatts = Math.min(reducedWatts, getReducibleWatts(order, fill, kind));
+        if (reducedWatts <= 0) {
+            return 0;
+        }
+        change(order, slot, fill, schedule.getWatts(fill) - (int) reducedWatts, kind, false);
+        if (hasQueuedSibling(order)) {
+            book.offers.markImproved(slot, slot + 1);
+        }
+        return (int) reducedWatts;
+    }
+
+    long getReducibleWatts(int order, int fill, FillKind kind) {
+        if (!schedule.givesRelief(fill)) {
+            return Long.MAX_VALUE;
+        }
+        int row = Horizon.toRow(
+                horizon.getSlot(schedule.getStart(fill)),
+                orders.getDirection(order).getOpposite());
+        long limit =
+                kind == FillKind.CURTAILMENT ? book.boundary.getSafeLimit(row) : book.boundary.getTradingLimit(row);
+        return Math.max(0, limit - book.positions.getWatts(row));
+    }
+
+    private boolean hasQueuedSibling(int order) {
+        for (int other = orders.getFirstOfHome(orders.getHome(order));
+                other != OrderTable.NONE;
+                other = orders.getNextOfHome(other)) {
+            if (other != order
+                    && orders.isQueued(other)
+                    && (orders.getDevice(other) == orders.getDevice(order)
+                            || orders.getDirection(other) != orders.getDirection(order))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
+        Direction direction = orders.getDirection(order);
+        int watts = newWatts - schedule.getWatts(fill);
+        int energyWh = (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);
+        int importWh = direction.getSign() * energyWh;
+        long[] rentsBefore = book.workspace.output.acceptsPostings() ? book.ledger.copyRents(slot) : null;
+
+        long value = book.maker.trade(slot, importWh, crossed);
+        long amount = switch (kind) {
+            case FILL -> Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
+            case RELEASE -> Math.max(value, -schedule.prorateAmount(fill, -energyWh));
+            case CURTAILMENT -> -schedule.prorateAmount(fill, -energyWh);
+        };
+        book.ledger.postDevice(slot, direction, amount);
+        book.ledger.postRent(slot, book.boundary.getDepth(), amount - value);
+        if (rentsBefore != null) {
+            emitPosting(order, slot, importWh, amount, rentsBefore);
+        }
+
+        event.addChange(
+                kind, schedule.getStart(fill), schedule.getEnd(fill), direction.getSign() * watts, importWh, amount);
+        orders.addFilledWh(order, energyWh);
+        movePosition(order, slot, watts, schedule.givesRelief(fill));
+        schedule.update(
+                fill,
+                newWatts,
+                schedule.getAmount(fill) + (kind == FillKind.FILL ? amount : -schedule.prorateAmount(fill, -energyWh)));
+    }
+
+    private void emitPosting(int order, int slot, int importWh, long amount, long[] rentsBefore) {
+        long[] rents = book.ledger.copyRents(slot);
+        List<Long> rentByDepth = IntStream.range(0, rents.length)
+                .mapToObj(depth -> rents[depth] - rentsBefore[depth])
+                .toList();
+        int energyPrice = book.boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
+        book.workspace.output.onPosting(new Posting(
+                book.feederId,
+                horizon.getStartMillis(slot),
+                orders.getSide(order),
+                importWh,
+                energyPrice,
+                amount,
+                rentByDepth));
+    }
+
+    private void movePosition(int order, int slot, int watts, boolean givesRelief) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        int oppositeRow = Horizon.toOppositeRow(row);
+        book.positions.add(row, orders.getLevel(order), watts, givesRelief);
+        book.offers.refresh(row);
+        book.offers.refresh(oppositeRow);
+        book.markCurveStale(row);
+        book.markCurveStale(oppositeRow);
+    }
+
+    private void checkPosition(int row) {
+        if (book.positions.getWatts(row) > book.boundary.getSafeLimit(row)) {
+            throw new IllegalStateException("feeder '" + book.feederId + "' sold " + book.positions.getWatts(row)
+                    + " W in row " + row + ", above the safe limit of " + book.boundary.getSafeLimit(row) + " W");
+        }
+    }
+
+    /** Stores the schedule, and puts the order in the queue or takes it out. */
+    void commit(int order) {
+        orders.storeSchedule(order, schedule);
+        boolean queued = orders.getUnfilledWh(order) > 0
+                && !orders.isCancelled(order)
+                && !book.devices.isRemoved(orders.getDevice(order));
+        if (queued && !orders.isQueued(order)) {
+            orders.recordDenial(order, 0, horizon.getTradingSecond());
+        }
+        orders.setQueued(order, queued);
+        markDemandStale(order);
+    }
+
+    private void markDemandStale(int order) {
+        Direction direction = orders.getDirection(order);
+        if (orders.isQueued(order)) {
+            book.staleCurves[direction.getIndex()].set(book.getFirstSlot(order), book.getEndSlot(order));
+        }
+        if (orders.isReleasePending(order)) {
+            book.staleCurves[direction.getOpposite().getIndex()].set(
+                    0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)));
+        }
+    }
+
+    /** Commits, and emits an event of {@code type} if the schedule changed. */
+    void commitAndEmitChanges(int order, EventType type) {
+        commit(order);
+        if (event.getChangeCount() > 0) {
+            emit(order, type, null);
+        }
+    }
+
+    /** Emits the committed transaction as one event. */
+    void emit(int order, EventType type, @Nullable Command command) {
+        ReleasePlan plan = book.workspace.releasePlan;
+        boolean pending = orders.isReleasePending(order) && plan.compute(orders, order, schedule);
+        event.setOrder(
+                command == null ? orders.getId(order) : command.orderId(),
+                type == EventType.EXPIRED ? OrderStatus.EXPIRED : book.getStatus(order),
+                orders.getFilledWh(order),
+                orders.isQueued(order) && type != EventType.EXPIRED ? orders.getUnfilledWh(order) : 0,
+                pending ? plan.sumReleasedWh(schedule) : 0);
+        event.emit(book, orders.getDevice(order), type, command);
+    }
+}

@@ -1,0 +1,84 @@
+package org.gridmarket.core.clearing;
+
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RankHistogram;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** A parent's view of one child: its last summary, and the signal for it. */
+final class Child {
+    private final Link link;
+
+    /** The child's latest forecast version, and the parent's own version that covers it. */
+    private long forecastVersion;
+
+    private long coveringVersion;
+
+    Child(String id, Horizon horizon) {
+        link = Link.createToChild(id, horizon);
+    }
+
+    Link getLink() {
+        return link;
+    }
+
+    long getSummary(int row, int column) {
+        return link.getIncoming(row, column);
+    }
+
+    /** Returns granted minus the releases that have arrived, which is never below what the child believes it holds. */
+    long getAllowance(int row) {
+        return link.getOutgoingLong(row, Signal.GRANTED) - link.getIncomingLong(row, Summary.RELEASED);
+    }
+
+    int getTarget(int row) {
+        return link.getOutgoing(row, Signal.TARGET);
+    }
+
+    boolean isTargetMandatory(int row) {
+        return (link.getOutgoing(row, Signal.TERMS) & Signal.MANDATORY) != 0;
+    }
+
+    boolean hasQueue(int row) {
+        return getSummary(row, Summary.BAND_POINTS) > getSummary(row, Summary.FLOOR);
+    }
+
+    void addQueueTo(RankHistogram histogram, int row) {
+        if (hasQueue(row)) {
+            for (int band = 0; band < Summary.BAND_COUNT; band++) {
+                long watts =
+                        getSummary(row, Summary.BAND_POINTS + band) - getSummary(row, Summary.BAND_POINTS + band + 1);
+                histogram.add(link.getIncoming(row, Summary.BAND_RANKS + band), watts);
+            }
+        }
+    }
+
+    /** Returns the floor plus the queued demand of at least {@code rank}. */
+    long getDemandAtRank(int row, long rank) {
+        int band = 0;
+        while (band < Summary.BAND_COUNT && getSummary(row, Summary.BAND_RANKS + band) < rank) {
+            band++;
+        }
+        return getSummary(row, Summary.BAND_POINTS + band);
+    }
+
+    /** Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it. */
+    void trackForecast(Capacity capacity) {
+        long reportedVersion = link.getIncomingHeader(Summary.Header.FORECAST_VERSION);
+        if (reportedVersion > forecastVersion) {
+            forecastVersion = reportedVersion;
+            coveringVersion = capacity.issueForecastVersion();
+        } else if (capacity.getReservedForecastVersion() >= coveringVersion) {
+            link.setOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION, forecastVersion);
+        }
+    }
+
+    void transfer(Codec codec) {
+        link.transfer(codec);
+        forecastVersion = codec.transfer(forecastVersion);
+        coveringVersion = codec.transfer(coveringVersion);
+    }
+}

@@ -1,0 +1,299 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Forecast;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The market of a node with children. It sums their curves into its own summary, finds where that sum meets its budget,
+ * and signals each child a price and a target. Its work depends on the number of children, never on orders.
+ */
+public final class Clearing implements Allocator {
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final BiConsumer<String, Update> network;
+    private final ScarcityOutlook outlook;
+    private final Curve sum = new Curve();
+    private final Map<String, Child> childrenById = new LinkedHashMap<>();
+    private Child[] children = new Child[0];
+    private TargetPlanner planner;
+    private Escrow escrow;
+
+    private final Table rentLevels;
+    private final BitSet rowsToReport = new BitSet();
+    private final BitSet rowsToClear = new BitSet();
+    private boolean headerChanged = true;
+    private boolean forecastChanged;
+    private boolean priceChanged;
+
+    /** @param network takes a signal to a child on another shard */
+    public Clearing(Boundary boundary, BiConsumer<String, Update> network) {
+        this.boundary = boundary;
+        this.network = network;
+        horizon = boundary.getHorizon();
+        outlook = new ScarcityOutlook(boundary);
+        rentLevels = new Table(horizon.getRowCount(), 1);
+        planner = new TargetPlanner(children);
+        escrow = new Escrow(boundary, children);
+    }
+
+    public void addChildren(List<String> childIds) {
+        childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
+        children = childrenById.values().toArray(Child[]::new);
+        planner = new TargetPlanner(children);
+        escrow = new Escrow(boundary, children);
+    }
+
+    public List<String> listChildIds() {
+        return List.copyOf(childrenById.keySet());
+    }
+
+    public List<String> listUnreachableChildIds() {
+        return Arrays.stream(children)
+                .map(Child::getLink)
+                .filter(link -> !link.isFresh())
+                .map(Link::getPeerId)
+                .toList();
+    }
+
+    public @Nullable Link findLink(String childId) {
+        Child child = childrenById.get(childId);
+        return child == null ? null : child.getLink();
+    }
+
+    /** Returns whether every child has reported its base load. Until then the capacity is unknown. */
+    public boolean hasAllForecasts() {
+        for (Child child : children) {
+            if (!child.getLink().hasReceived()) {
+                return false;
+            }
+        }
+        return !forecastChanged;
+    }
+
+    public void receiveSummary(Link link, Update update) {
+        boolean wasFresh = link.isFresh();
+        link.receive(update, this::invalidate);
+        if (!wasFresh && link.isFresh()) {
+            rowsToClear.set(0, horizon.getRowCount());
+        }
+        headerChanged = true;
+        forecastChanged |= update.hasForecast();
+    }
+
+    /** Passes the children's forecasts to the capacity if any has changed, and returns whether it did. */
+    public boolean collectForecasts() {
+        if (!forecastChanged) {
+            return false;
+        }
+        Forecast total = Forecast.EMPTY;
+        for (Child child : children) {
+            total = total.plus(child.getLink().getIncomingForecast());
+            child.trackForecast(boundary.getCapacity());
+        }
+        boundary.getCapacity().setChildrenForecast(total);
+        forecastChanged = false;
+        return true;
+    }
+
+    @Override
+    public void invalidate(int row) {
+        rowsToReport.set(row);
+        rowsToClear.set(row);
+    }
+
+    @Override
+    public void review() {
+        rowsToReport.set(0, horizon.getRowCount());
+        rowsToClear.set(0, horizon.getRowCount());
+        headerChanged = true;
+    }
+
+    @Override
+    public void closeSlot() {
+        rentLevels.shiftRows(Horizon.ROWS_PER_SLOT);
+        for (Child child : children) {
+            child.getLink().closeSlot();
+        }
+    }
+
+    @Override
+    public void report() {
+        for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
+            sumCurves(row);
+            sum.publish(boundary, row);
+            if (boundary.getAllowance(row) > boundary.getTarget(row)) {
+                boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
+            }
+        }
+        rowsToReport.clear();
+        if (headerChanged) {
+            headerChanged = false;
+            sumHeaders();
+        }
+    }
+
+    private void sumCurves(int row) {
+        sum.clear();
+        for (Child child : children) {
+            for (int column = Summary.CAPACITY; column <= Summary.BAND_POINTS; column++) {
+                sum.add(column, child.getSummary(row, column));
+            }
+            sum.add(Summary.FLOOR, child.getSummary(row, Summary.FLOOR));
+            for (int column = Summary.SOLD; column <= Summary.POSITION; column++) {
+                sum.add(column, child.getSummary(row, column));
+            }
+            child.addQueueTo(sum.getQueue(), row);
+        }
+    }
+
+    private void sumHeaders() {
+        long[] totals = new long[Summary.Header.LENGTH];
+        totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
+        for (Child child : children) {
+            long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
+            totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
+            for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
+                totals[field] += child.getLink().getIncomingHeader(field);
+            }
+        }
+        for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
+            boundary.getLink().setOutgoingHeader(field, totals[field]);
+        }
+    }
+
+    @Override
+    public void allocate() {
+        if (hasAllForecasts()) {
+            for (int row = rowsToClear.nextSetBit(0); row >= 0; row = rowsToClear.nextSetBit(row + 1)) {
+                if (boundary.isOpen(row)) {
+                    clearRow(row);
+                }
+            }
+            rowsToClear.clear();
+        }
+        long[] outlookFields = outlook.computeSignalHeader();
+        for (Child child : children) {
+            for (int field = Signal.Header.PRESSURE_PERMILLE; field < outlookFields.length; field++) {
+                child.getLink().setOutgoingHeader(field, outlookFields[field]);
+            }
+            child.trackForecast(boundary.getCapacity());
+            child.getLink().flush(network);
+        }
+    }
+
+    private void clearRow(int row) {
+        sumCurves(row);
+        int terms = priceRow(row);
+        long curtailmentLimit = boundary.getCurtailmentLimit(row);
+        boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit;
+        long budget = boundary.getBudget(row);
+        long[] targets =
+                curtailing ? planner.planCurtailment(row, curtailmentLimit) : planner.planTargets(row, sum, budget);
+        if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
+            planner.applyDeadband(row, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
+        }
+        for (int index = 0; index < children.length; index++) {
+            Link link = children[index].getLink();
+            link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
+            link.setOutgoing(row, Signal.ENERGY_PRICE, boundary.getEnergyPrice(row));
+            link.setOutgoing(row, Signal.TERMS, curtailing && targets[index] >= 0 ? terms | Signal.MANDATORY : terms);
+        }
+        escrow.grant(row);
+    }
+
+    /** Sets the rent level of {@code row} from the summed curve, and returns the terms for the children. */
+    private int priceRow(int row) {
+        int slot = Horizon.toSlot(row);
+        long ownLimit = boundary.getOwnLimit(row);
+        int rentLevel = Math.max(sum.findRentLevel(ownLimit), boundary.getRentLevel(row));
+        int openLevelCount = boundary.getOpenLevelCount(row);
+        while (openLevelCount > 0 && isHeldBack(ownLimit, slot, openLevelCount - 1)) {
+            openLevelCount--;
+        }
+        if (horizon.hasReachedGate(slot) && sum.get(Summary.BAND_POINTS) > Math.max(0, ownLimit)) {
+            outlook.recordRationing(Horizon.toDirection(row));
+        }
+        rentLevels.set(row, 0, rentLevel);
+        priceChanged = true;
+        boolean binding = rentLevel > 0
+                ? rentLevel > boundary.getRentLevel(row)
+                : openLevelCount < boundary.getOpenLevelCount(row);
+        return Signal.packTerms(
+                rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+    }
+
+    /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */
+    private boolean isHeldBack(long ownLimit, int slot, int level) {
+        long openWatts = horizon.applyHoldback(ownLimit, slot, level);
+        return openWatts < ownLimit && sum.get(Summary.POSITION) >= openWatts;
+    }
+
+    @Override
+    public long getIdleUntilMillis() {
+        for (Child child : children) {
+            if (!child.getLink().isIdle()) {
+                return 0;
+            }
+        }
+        return rowsToReport.isEmpty() && rowsToClear.isEmpty() && !headerChanged ? Long.MAX_VALUE : 0;
+    }
+
+    @Override
+    public long getExposure(int row) {
+        return escrow.sumAllowances(row);
+    }
+
+    @Override
+    public int getPosition(int row) {
+        return boundary.getLink().getOutgoing(row, Summary.POSITION);
+    }
+
+    @Override
+    public int getRent(int row) {
+        return RentLadder.computeRent(boundary, row, rentLevels.get(row, 0), 0);
+    }
+
+    @Override
+    public boolean pollPriceChange() {
+        boolean changed = priceChanged;
+        priceChanged = false;
+        return changed;
+    }
+
+    @Override
+    public void transfer(Codec codec) {
+        List<String> childIds = codec.transferList(listChildIds(), "", codec::transfer);
+        if (codec.isReading()) {
+            addChildren(childIds);
+        }
+        for (Child child : children) {
+            child.transfer(codec);
+        }
+        outlook.transfer(codec);
+        rentLevels.transfer(codec);
+        codec.transferBits(rowsToReport);
+        codec.transferBits(rowsToClear);
+        headerChanged = codec.transfer(headerChanged);
+        forecastChanged = codec.transfer(forecastChanged);
+        priceChanged = codec.transfer(priceChanged);
+    }
+}

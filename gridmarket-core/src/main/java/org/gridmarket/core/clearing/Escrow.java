@@ -1,0 +1,78 @@
+package org.gridmarket.core.clearing;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+
+/**
+ * The only writer of {@code granted}. It grants nothing but headroom that no child can hold, judged by the releases that
+ * have arrived, so safety depends on no curve and no clock. It holds scratch space only.
+ */
+final class Escrow {
+    private final Boundary boundary;
+    private final Child[] children;
+    private final long[] allowances;
+    private final long[] requests;
+
+    Escrow(Boundary boundary, Child[] children) {
+        this.boundary = boundary;
+        this.children = children;
+        allowances = new long[children.length];
+        requests = new long[children.length];
+    }
+
+    long sumAllowances(int row) {
+        long watts = 0;
+        for (Child child : children) {
+            watts += child.getAllowance(row);
+        }
+        return watts;
+    }
+
+    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
+    void grant(int row) {
+        if (grantUpTo(row, true, boundary.getSafeLimit(row))) {
+            grantUpTo(row, false, boundary.getTradingLimit(row));
+        }
+    }
+
+    /** Grants while the allowances sum to at most {@code limit}, and returns whether any was below its target. */
+    private boolean grantUpTo(int row, boolean floorsOnly, long limit) {
+        boolean belowTarget = false;
+        boolean requested = false;
+        for (int index = 0; index < children.length; index++) {
+            Child child = children[index];
+            allowances[index] = child.getAllowance(row);
+            requests[index] = allowances[index];
+            if (child.getTarget(row) > allowances[index] && child.getLink().isFresh()) {
+                long goal = floorsOnly ? child.getSummary(row, Summary.FLOOR) : Long.MAX_VALUE;
+                requests[index] = IntegerMath.clamp(goal, allowances[index], child.getTarget(row));
+                belowTarget = true;
+                requested |= requests[index] > allowances[index];
+            }
+        }
+        if (requested) {
+            Apportionment.interpolate(allowances, requests, limit);
+            commitGrants(row);
+        }
+        return belowTarget;
+    }
+
+    private void commitGrants(int row) {
+        boolean granted = false;
+        long totalWatts = 0;
+        for (int index = 0; index < children.length; index++) {
+            long watts = allowances[index] - children[index].getAllowance(row);
+            if (watts > 0) {
+                children[index].getLink().addOutgoingLong(row, Signal.GRANTED, watts);
+                granted = true;
+            }
+            totalWatts += children[index].getAllowance(row);
+        }
+        if (granted && totalWatts > boundary.getSafeLimit(row)) {
+            throw new IllegalStateException("grants in row " + row + " total " + totalWatts
+                    + " W, above the safe limit of " + boundary.getSafeLimit(row) + " W");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package org.gridmarket.core.clearing;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Summary;
+
+/** Divides one row of a parent's budget between its children, from their curves. It holds scratch space only. */
+final class TargetPlanner {
+    /** A target change below this power is never worth a message ahead of the gate. */
+    private static final int MIN_DEADBAND_WATTS = 200;
+
+    private final Child[] children;
+    private final long[] targets;
+    private final long[] upperBounds;
+
+    TargetPlanner(Child[] children) {
+        this.children = children;
+        targets = new long[children.length];
+        upperBounds = new long[children.length];
+    }
+
+    /** Returns the targets at the point where {@code sum}, the children's summed curve, meets {@code budget}. */
+    long[] planTargets(int row, Curve sum, long budget) {
+        int column = Summary.RENT_POINTS;
+        while (column <= Summary.BAND_POINTS && sum.get(column) > budget) {
+            column++;
+        }
+        if (column == Summary.RENT_POINTS) {
+            bracketSurplus(row, budget);
+        } else if (column <= Summary.BAND_POINTS) {
+            bracketPoints(row, column);
+        } else {
+            bracketMarginalRank(row, sum, budget);
+        }
+        Apportionment.interpolate(targets, upperBounds, budget);
+        return targets;
+    }
+
+    private void bracketPoints(int row, int column) {
+        for (int index = 0; index < children.length; index++) {
+            targets[index] = children[index].getSummary(row, column);
+            upperBounds[index] = children[index].getSummary(row, column - 1);
+        }
+    }
+
+    /** A surplus first lifts the obligations that nobody needs, then goes out in proportion to spare capacity. */
+    private void bracketSurplus(int row, long budget) {
+        bracketPoints(row, Summary.RENT_POINTS);
+        long wattsWithoutNetting = 0;
+        for (long target : targets) {
+            wattsWithoutNetting += Math.max(0, target);
+        }
+        long[] bounds = wattsWithoutNetting <= budget ? targets : upperBounds;
+        for (int index = 0; index < children.length; index++) {
+            bounds[index] = Math.max(0, targets[index]);
+        }
+    }
+
+    private void bracketMarginalRank(int row, Curve sum, long budget) {
+        long rank = sum.getQueue().findMarginalRank(budget - sum.get(Summary.FLOOR));
+        for (int index = 0; index < children.length; index++) {
+            targets[index] = children[index].getDemandAtRank(row, rank + 1);
+            upperBounds[index] = children[index].getDemandAtRank(row, rank);
+        }
+    }
+
+    /** Reverts small changes to the planned targets, unless a queue waits for the rise or the budget needs the fall. */
+    void applyDeadband(int row, long budget, int deadbandPermille) {
+        long spareWatts = budget;
+        for (int index = 0; index < children.length; index++) {
+            Child child = children[index];
+            if (isSmallRise(child.getTarget(row), targets[index], deadbandPermille)
+                    && !child.hasQueue(row)
+                    && child.getTarget(row) >= child.getSummary(row, Summary.FLOOR)) {
+                targets[index] = child.getTarget(row);
+            }
+            spareWatts -= targets[index];
+        }
+        for (int index = 0; index < children.length; index++) {
+            long oldTarget = children[index].getTarget(row);
+            if (isSmallRise(targets[index], oldTarget, deadbandPermille) && oldTarget - targets[index] <= spareWatts) {
+                spareWatts -= oldTarget - targets[index];
+                targets[index] = oldTarget;
+            }
+        }
+    }
+
+    private static boolean isSmallRise(long from, long to, int deadbandPermille) {
+        return from > 0
+                && to > from
+                && to - from <= Math.max(MIN_DEADBAND_WATTS, from * deadbandPermille / IntegerMath.PERMILLE);
+    }
+
+    /** Returns mandatory targets that cut the children's floors to {@code limit}: bronze first, then silver, then gold. */
+    long[] planCurtailment(int row, long limit) {
+        for (int cutLevelCount = 1; cutLevelCount <= Summary.SERVICE_LEVEL_COUNT; cutLevelCount++) {
+            long totalWatts = 0;
+            for (int index = 0; index < children.length; index++) {
+                upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);
+                targets[index] = computeCurtailedFloor(children[index], row, cutLevelCount);
+                totalWatts += targets[index];
+            }
+            if (totalWatts <= limit) {
+                break;
+            }
+        }
+        Apportionment.interpolate(targets, upperBounds, limit);
+        return targets;
+    }
+
+    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
+        long floor = child.getSummary(row, Summary.FLOOR);
+        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? 0 : floor;
+        for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            watts -= child.getSummary(row, Summary.SOLD + level);
+        }
+        // A child that has not yet reported an ordered cut is assumed to make it, or its siblings would be cut twice.
+        if (child.isTargetMandatory(row)) {
+            watts = Math.min(watts, child.getTarget(row));
+        }
+        return Math.max(watts, Math.min(floor, 0));
+    }
+}

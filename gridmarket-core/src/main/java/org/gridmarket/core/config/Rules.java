@@ -1,0 +1,34 @@
+package org.gridmarket.core.config;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.state.Codec;
+
+/** The parameters that are in force on a shard. All of its markets share this holder. */
+public final class Rules {
+    private MarketParameters parameters = MarketParameters.DEFAULTS;
+
+    public int get(Parameter parameter) {
+        return parameters.get(parameter);
+    }
+
+    public MarketParameters getParameters() {
+        return parameters;
+    }
+
+    public void setParameters(MarketParameters parameters) {
+        this.parameters = parameters;
+    }
+
+    /** Transfers the values by key, so that a release can add or reorder parameters. */
+    public void transfer(Codec codec) {
+        Map<String, Long> values = new LinkedHashMap<>();
+        codec.transferList(
+                        List.copyOf(parameters.toMap().entrySet()),
+                        Map.entry("", 0L),
+                        entry -> Map.entry(codec.transfer(entry.getKey()), codec.transfer((long) entry.getValue())))
+                .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
+        parameters = MarketParameters.DEFAULTS.withValues(values);
+    }
+}

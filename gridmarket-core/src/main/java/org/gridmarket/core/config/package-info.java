@@ -1,0 +1,2 @@
+/** The market parameters. */
+package org.gridmarket.core.config;

@@ -1,0 +1,73 @@
+package org.gridmarket.core.fairness;
+
+import java.util.Arrays;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+
+/** The decaying demand and unserved energy of a feeder's homes, and their totals by service level. */
+public final class ShortfallHistory {
+    /** Each column is followed by its counterpart for export. */
+    private static final int DEMAND_WH = 0;
+
+    private static final int UNSERVED_WH = 2;
+    private static final int COLUMN_COUNT = 4;
+
+    private final Table homes = new Table(0, COLUMN_COUNT);
+    private long[] groupDemandWh = new long[Summary.Header.GROUP_COUNT];
+    private long[] groupUnservedWh = new long[Summary.Header.GROUP_COUNT];
+
+    public void addHome() {
+        homes.appendRow();
+    }
+
+    int getDemandWh(int home, Direction direction) {
+        return homes.get(home, DEMAND_WH + direction.getIndex());
+    }
+
+    int getUnservedWh(int home, Direction direction) {
+        return homes.get(home, UNSERVED_WH + direction.getIndex());
+    }
+
+    /** Records a finished order. */
+    public void record(int home, Direction direction, int level, long servedWh, long unservedWh) {
+        long homeDemandWh = getDemandWh(home, direction) + servedWh + unservedWh;
+        long homeUnservedWh = getUnservedWh(home, direction) + unservedWh;
+        // Halving both keeps the share and avoids overflow.
+        int shift = homeDemandWh > Integer.MAX_VALUE ? 1 : 0;
+        homes.set(home, DEMAND_WH + direction.getIndex(), (int) (homeDemandWh >> shift));
+        homes.set(home, UNSERVED_WH + direction.getIndex(), (int) (homeUnservedWh >> shift));
+        int group = Summary.Header.toGroup(direction, level);
+        groupDemandWh[group] += servedWh + unservedWh;
+        groupUnservedWh[group] += unservedWh;
+    }
+
+    /** Applies one day's decay. */
+    public void decay(int decayPermille) {
+        long keptPermille = (long) IntegerMath.PERMILLE - decayPermille;
+        for (int home = 0; home < homes.getRowCount(); home++) {
+            for (int column = 0; column < COLUMN_COUNT; column++) {
+                homes.set(home, column, (int) (homes.get(home, column) * keptPermille / IntegerMath.PERMILLE));
+            }
+        }
+        Arrays.setAll(groupDemandWh, group -> groupDemandWh[group] * keptPermille / IntegerMath.PERMILLE);
+        Arrays.setAll(groupUnservedWh, group -> groupUnservedWh[group] * keptPermille / IntegerMath.PERMILLE);
+    }
+
+    /** Writes the totals to the summary for the parent. */
+    public void report(Link link) {
+        for (int group = 0; group < Summary.Header.GROUP_COUNT; group++) {
+            link.setOutgoingHeader(Summary.Header.DEMAND_WH + group, groupDemandWh[group]);
+            link.setOutgoingHeader(Summary.Header.UNSERVED_WH + group, groupUnservedWh[group]);
+        }
+    }
+
+    public void transfer(Codec codec) {
+        homes.transfer(codec);
+        groupDemandWh = codec.transfer(groupDemandWh);
+        groupUnservedWh = codec.transfer(groupUnservedWh);
+    }
+}

@@ -1,0 +1,2 @@
+/** Shortfall history, ranks and advance shares. */
+package org.gridmarket.core.fairness;

@@ -1,0 +1,236 @@
+package org.gridmarket.core.market;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Supply;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of the network as a market. Its {@link Boundary} says what it may do, from the parent's signals or, at a
+ * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
+ */
+final class Market {
+    private final NetworkNode node;
+    private final List<String> ancestorIds;
+    private final ShardContext context;
+    private final Horizon horizon;
+    private final Boundary boundary;
+    private final Supply supply;
+    private final QuoteHistory quotes;
+    private final Allocator allocator;
+    private final BiConsumer<String, Update> network;
+    private boolean open;
+
+    /** The market time before which ticks skip this market. */
+    private long idleUntilMillis;
+
+    /** Whether the running snapshot still needs this market's state. */
+    boolean snapshotPending;
+
+    Market(NetworkNode node, List<String> ancestorIds, ShardContext context) {
+        this.node = node;
+        this.ancestorIds = ancestorIds;
+        this.context = context;
+        horizon = new Horizon(context.rules, context.clock);
+        boundary = new Boundary(node, ancestorIds.size(), horizon);
+        supply = new Supply(boundary);
+        quotes = new QuoteHistory(boundary);
+        network = (recipientId, update) -> context.send(node.id(), recipientId, update);
+        List<String> pathIds = new ArrayList<>(ancestorIds);
+        pathIds.add(node.id());
+        allocator = node.kind() == NodeKind.FEEDER
+                ? new Feeder(pathIds, boundary, quotes, context.workspace)
+                : new Clearing(boundary, network);
+    }
+
+    NetworkNode getNode() {
+        return node;
+    }
+
+    Boundary getBoundary() {
+        return boundary;
+    }
+
+    QuoteHistory getQuotes() {
+        return quotes;
+    }
+
+    Allocator getAllocator() {
+        return allocator;
+    }
+
+    long getIdleUntilMillis() {
+        return open ? idleUntilMillis : Long.MAX_VALUE;
+    }
+
+    /** Must precede every change: saves the market for a running snapshot, and brings its horizon to the present. */
+    void prepareForChange() {
+        if (snapshotPending) {
+            context.writeToSnapshot(this);
+        }
+        idleUntilMillis = 0;
+        if (context.clock.getMarketMillis() >= horizon.getNextReviewMillis()) {
+            review();
+        }
+    }
+
+    /** Closes the slots that have ended, and applies the present lead times and rules to the rest. */
+    void review() {
+        for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
+            allocator.closeSlot();
+            boundary.closeSlot();
+            horizon.closeSlot();
+        }
+        horizon.review();
+        boundary.getCapacity().recompute(row -> {});
+        allocator.review();
+    }
+
+    void open() {
+        open = true;
+        applyForecastChange();
+        allocator.review();
+    }
+
+    void setBaseLoad(List<BaseLoad> loads) {
+        boundary.getCapacity().setBaseLoad(loads, open);
+        applyForecastChange();
+    }
+
+    void publishSupply(List<SlotSupply> slots) {
+        if (!boundary.isRoot()) {
+            throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");
+        }
+        supply.publish(slots);
+        supply.updateBoundary(allocator);
+    }
+
+    private void applyForecastChange() {
+        boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
+        applyCapacityChange();
+    }
+
+    void applyCapacityChange() {
+        boundary.getCapacity().recompute(allocator::invalidate);
+    }
+
+    /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
+    @Nullable
+    Link findLink(String peerId) {
+        if (peerId.equals(node.parentId())) {
+            return boundary.getLink();
+        }
+        return allocator instanceof Clearing clearing ? clearing.findLink(peerId) : null;
+    }
+
+    List<String> listChildIds() {
+        return allocator instanceof Clearing clearing ? clearing.listChildIds() : List.of();
+    }
+
+    /** Receives {@code update} on one of this market's links. A signal passes on to the children at once. */
+    void receive(Link link, Update update) {
+        prepareForChange();
+        if (link != boundary.getLink()) {
+            ((Clearing) allocator).receiveSummary(link, update);
+            return;
+        }
+        link.receive(update, allocator::invalidate);
+        if (open && allocator instanceof Clearing) {
+            allocator.allocate();
+        }
+    }
+
+    /** The upward half of a tick. Children on the same shard have already reported. */
+    void report() {
+        prepareForChange();
+        if (allocator instanceof Clearing clearing && clearing.collectForecasts()) {
+            applyForecastChange();
+        }
+        allocator.report();
+        supply.updateBoundary(allocator);
+        Link link = boundary.getLink();
+        boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
+        confirmChanges();
+        // A first summary with part of the base load would let the parent grant the rest to a sibling.
+        if (!boundary.isRoot() && (forecastComplete || link.hasSent())) {
+            link.flush(network);
+        }
+    }
+
+    private void confirmChanges() {
+        Capacity capacity = boundary.getCapacity();
+        Link link = boundary.getLink();
+        link.setOutgoingHeader(Summary.Header.FORECAST_VERSION, capacity.getForecastVersion());
+        long reservedVersion = boundary.isRoot()
+                ? capacity.getForecastVersion()
+                : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
+        boolean hadExcess = capacity.hasExcess();
+        if (capacity.confirmChanges(allocator::getExposure, reservedVersion)) {
+            applyForecastChange();
+        }
+        // Curtailment starts and stops with time alone, which no row's input shows.
+        for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
+            allocator.invalidate(row);
+        }
+    }
+
+    /** The downward half of a tick. A parent on the same shard has already signalled. */
+    void allocate() {
+        allocator.allocate();
+        if (allocator.pollPriceChange()) {
+            quotes.record(allocator);
+        }
+        Capacity capacity = boundary.getCapacity();
+        boolean busy = capacity.hasExcess()
+                || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
+                || !(boundary.isRoot() || boundary.getLink().isIdle());
+        idleUntilMillis = busy ? 0 : Math.min(allocator.getIdleUntilMillis(), horizon.getNextReviewMillis());
+    }
+
+    void write(Codec writer) {
+        writer.transfer(node.id());
+        writer.transfer(node.kind().name());
+        writer.transfer(new long[] {node.importLimitWatts(), node.exportLimitWatts()});
+        writer.transferList(ancestorIds, "", writer::transfer);
+        transferState(writer);
+    }
+
+    static Market read(Codec reader, ShardContext context) {
+        String id = reader.transfer("");
+        NodeKind kind = NodeKind.valueOf(reader.transfer(""));
+        long[] limits = reader.transfer(new long[0]);
+        List<String> ancestorIds = reader.transferList(List.of(), "", reader::transfer);
+        String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
+        Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
+        market.transferState(reader);
+        return market;
+    }
+
+    private void transferState(Codec codec) {
+        horizon.transfer(codec);
+        boundary.transfer(codec);
+        supply.transfer(codec);
+        quotes.transfer(codec);
+        allocator.transfer(codec);
+        open = codec.transfer(open);
+        idleUntilMillis = codec.transfer(idleUntilMillis);
+    }
+}

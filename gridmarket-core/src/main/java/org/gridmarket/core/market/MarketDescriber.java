@@ -1,0 +1,143 @@
+package org.gridmarket.core.market;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.view.ChangeStatus;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.Quote;
+
+/** Builds the views of one market, and changes nothing. */
+final class MarketDescriber {
+    private final Market market;
+    private final Boundary boundary;
+    private final Capacity capacity;
+    private final Horizon horizon;
+    private final Link link;
+    private final Allocator allocator;
+
+    MarketDescriber(Market market) {
+        this.market = market;
+        boundary = market.getBoundary();
+        capacity = boundary.getCapacity();
+        horizon = boundary.getHorizon();
+        link = boundary.getLink();
+        allocator = market.getAllocator();
+    }
+
+    Quote describeQuote() {
+        List<Quote.SlotPrice> prices = new ArrayList<>();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            Quote.SlotPrice price = market.getQuotes().findLatestPrice(slot);
+            if (price != null) {
+                prices.add(price);
+            }
+        }
+        ShardClock clock = horizon.getClock();
+        return new Quote(
+                market.getNode().id(),
+                clock.getQuoteVersion(),
+                clock.getQuoteAgeMillis(),
+                getBoundaryAgeMillis(),
+                prices);
+    }
+
+    private long getBoundaryAgeMillis() {
+        return boundary.isRoot() ? 0 : link.getSilenceMillis();
+    }
+
+    MarketOverview describeOverview() {
+        int importRow = Horizon.toRow(0, Direction.IMPORT);
+        Quote.SlotPrice price = market.getQuotes().findLatestPrice(0);
+        return new MarketOverview(
+                market.getNode(),
+                price != null || !describeQuote().slots().isEmpty(),
+                link.getOutgoingHeader(Summary.Header.DEVICE_COUNT),
+                link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
+                link.getOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT),
+                capacity.getBaseWatts(importRow) + allocator.getPosition(importRow),
+                capacity.getLimitWatts(importRow),
+                capacity.getLimitWatts(Horizon.toOppositeRow(importRow)),
+                price == null ? 0 : price.price(),
+                computePeakLoadingPermille(),
+                getBoundaryAgeMillis(),
+                getBoundaryAgeMillis() > Link.MAX_AGE_MILLIS,
+                new ChangeStatus(
+                        capacity.getRequestedVersion(),
+                        capacity.getEffectiveVersion(),
+                        capacity.computeExcessWatts(allocator::getExposure),
+                        allocator instanceof Clearing clearing ? clearing.listUnreachableChildIds() : List.of()));
+    }
+
+    private int computePeakLoadingPermille() {
+        long peakPermille = 0;
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            long flowWatts = capacity.getBaseWatts(row) + allocator.getPosition(row);
+            if (flowWatts > 0) {
+                peakPermille = Math.max(
+                        peakPermille, flowWatts * IntegerMath.PERMILLE / Math.max(1, capacity.getLimitWatts(row)));
+            }
+        }
+        return (int) Math.min(peakPermille, Integer.MAX_VALUE);
+    }
+
+    MarketDetail describeDetail() {
+        List<Integer> shortfalls = ServiceLevel.ALL.stream()
+                .map(level -> ScarcityOutlook.computeOwnShortfallPpm(
+                        boundary, Summary.Header.toGroup(Direction.IMPORT, level.ordinal())))
+                .toList();
+        Money money = new Money(
+                link.getOutgoingHeader(Summary.Header.CHARGED),
+                link.getOutgoingHeader(Summary.Header.PAID_TO_DEVICES),
+                link.getOutgoingHeader(Summary.Header.PAID_TO_SUPPLY),
+                link.getOutgoingHeader(Summary.Header.RENT));
+        return new MarketDetail(
+                describeOverview(),
+                market.listChildIds(),
+                capacity.getMarginWatts(),
+                shortfalls,
+                money,
+                link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
+                IntStream.range(0, horizon.getSlotCount())
+                        .mapToObj(this::describeSlot)
+                        .toList());
+    }
+
+    private MarketDetail.Slot describeSlot(int slot) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        return new MarketDetail.Slot(
+                horizon.getStartMillis(slot),
+                market.getQuotes().findLatestPrice(slot),
+                capacity.getBaseWatts(importRow),
+                describeFlow(importRow),
+                describeFlow(Horizon.toOppositeRow(importRow)));
+    }
+
+    private MarketDetail.Flow describeFlow(int row) {
+        return new MarketDetail.Flow(
+                capacity.getLimitWatts(row),
+                capacity.getWatts(row),
+                boundary.isRoot() ? Math.max(0, boundary.getBudget(row)) : boundary.getAllowance(row),
+                boundary.isRoot() ? boundary.getBudget(row) : boundary.getTarget(row),
+                allocator.getPosition(row),
+                allocator.getExposure(row),
+                (long) link.getOutgoing(row, Summary.BAND_POINTS) - link.getOutgoing(row, Summary.FLOOR),
+                IntStream.range(Summary.RENT_POINTS, Summary.FLOOR)
+                        .mapToObj(column -> link.getOutgoing(row, column))
+                        .toList());
+    }
+}

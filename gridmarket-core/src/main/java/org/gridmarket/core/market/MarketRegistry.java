@@ -1,0 +1,86 @@
+package org.gridmarket.core.market;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.book.Feeder;
+import org.jspecify.annotations.Nullable;
+
+/** The markets of a shard and their devices. It connects a parent and a child in memory while both are here. */
+final class MarketRegistry {
+    private final NavigableMap<String, Market> marketsById = new TreeMap<>();
+    private final DeviceIndex deviceIndex = new DeviceIndex();
+    private Market @Nullable [] marketsByDepth;
+
+    DeviceIndex getDeviceIndex() {
+        return deviceIndex;
+    }
+
+    @Nullable
+    Market find(String marketId) {
+        return marketsById.get(marketId);
+    }
+
+    Market get(String marketId) {
+        Market market = find(marketId);
+        if (market == null) {
+            throw new InvalidInputException("market '" + marketId + "' is not on this shard");
+        }
+        return market;
+    }
+
+    /** Returns the markets by depth and id, an order that does not depend on when they were added. */
+    Market[] listParentsFirst() {
+        if (marketsByDepth == null) {
+            marketsByDepth = marketsById.values().stream()
+                    .sorted(Comparator.comparingInt(
+                            market -> market.getBoundary().getDepth()))
+                    .toArray(Market[]::new);
+        }
+        return marketsByDepth;
+    }
+
+    void add(Market market) {
+        Limits.checkRange("market count of a shard", marketsById.size() + 1L, 1, Limits.MAX_MARKETS_PER_SHARD);
+        if (marketsById.putIfAbsent(market.getNode().id(), market) != null) {
+            throw new InvalidInputException("market '" + market.getNode().id() + "' already exists");
+        }
+        marketsByDepth = null;
+        if (market.getAllocator() instanceof Feeder feeder) {
+            deviceIndex.addDevices(market, feeder.getDevices(), 0);
+        }
+        updateLinks(market);
+    }
+
+    void remove(Market market) {
+        marketsById.remove(market.getNode().id());
+        marketsByDepth = null;
+        if (market.getAllocator() instanceof Feeder feeder) {
+            deviceIndex.removeDevices(market, feeder.getDevices());
+        }
+        updateLinks(market);
+    }
+
+    /** Connects {@code market} to its parent and children on this shard, or disconnects it if it has left. */
+    void updateLinks(Market market) {
+        String marketId = market.getNode().id();
+        List<String> peerIds = new ArrayList<>(market.listChildIds());
+        Optional.ofNullable(market.getNode().parentId()).ifPresent(peerIds::add);
+        boolean present = marketsById.containsKey(marketId);
+        for (String peerId : peerIds) {
+            Market peer = find(peerId);
+            Link link = market.findLink(peerId);
+            Link peerLink = peer == null ? null : peer.findLink(marketId);
+            if (peer != null && link != null && peerLink != null) {
+                link.setLocalPeer(present ? update -> peer.receive(peerLink, update) : null);
+                peerLink.setLocalPeer(present ? update -> market.receive(link, update) : null);
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package org.gridmarket.core.market;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.NetworkNode;
+
+/** Checks an operator's input against the shard's state, and applies it. */
+final class OperationHandler {
+    private final ShardContext context;
+    private final MarketRegistry markets;
+    private final DeviceIndex deviceIndex;
+
+    OperationHandler(ShardContext context, MarketRegistry markets) {
+        this.context = context;
+        this.markets = markets;
+        deviceIndex = markets.getDeviceIndex();
+    }
+
+    void apply(Operation operation) {
+        if (operation instanceof Operation.Configure configure) {
+            configure(configure.parameters());
+        } else if (operation instanceof Operation.AddMarket addMarket) {
+            addMarket(addMarket);
+        } else {
+            Market market = markets.get(((Operation.OnMarket) operation).marketId());
+            market.prepareForChange();
+            applyToMarket(market, operation);
+        }
+    }
+
+    private void applyToMarket(Market market, Operation operation) {
+        if (operation instanceof Operation.OpenMarket) {
+            market.open();
+        } else if (operation instanceof Operation.AddChild addChild) {
+            addChildren(market, List.of(addChild.childId()));
+            markets.updateLinks(market);
+        } else if (operation instanceof Operation.EnrolDevices enrol) {
+            enrolDevices(market, enrol.devices());
+        } else if (operation instanceof Operation.RemoveDevices remove) {
+            removeDevices(market, remove.deviceIds());
+        } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
+            market.setBaseLoad(baseLoad.loads());
+        } else if (operation instanceof Operation.PublishSupply supply) {
+            market.publishSupply(supply.slots());
+        } else if (operation instanceof Operation.SetLimit limit) {
+            market.getBoundary()
+                    .getCapacity()
+                    .setLimits(
+                            limit.startMillis(), limit.endMillis(), limit.importLimitWatts(), limit.exportLimitWatts());
+            market.applyCapacityChange();
+        } else {
+            market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
+            market.applyCapacityChange();
+        }
+    }
+
+    private void configure(MarketParameters parameters) {
+        for (Parameter fixed : List.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS)) {
+            if (markets.listParentsFirst().length > 0 && parameters.get(fixed) != context.rules.get(fixed)) {
+                throw new InvalidInputException(fixed.getKey() + " cannot change from " + context.rules.get(fixed)
+                        + " to " + parameters.get(fixed) + " once a market exists");
+            }
+        }
+        for (Market market : markets.listParentsFirst()) {
+            market.prepareForChange();
+        }
+        context.rules.setParameters(parameters);
+        for (Market market : markets.listParentsFirst()) {
+            market.review();
+        }
+    }
+
+    private void addMarket(Operation.AddMarket operation) {
+        Market existing = markets.find(operation.marketId());
+        if (existing == null || !existing.getNode().equals(operation.node())) {
+            Market market = new Market(operation.node(), operation.ancestorIds(), context);
+            if (!operation.childIds().isEmpty()) {
+                addChildren(market, operation.childIds());
+            }
+            markets.add(market);
+        }
+    }
+
+    private static void addChildren(Market market, List<String> childIds) {
+        NetworkNode node = market.getNode();
+        if (!(market.getAllocator() instanceof Clearing clearing)) {
+            throw new InvalidInputException("node '" + node.id() + "' is a feeder and cannot have children");
+        }
+        for (String childId : childIds) {
+            if (childId.equals(node.id()) || childId.equals(node.parentId())) {
+                throw new InvalidInputException(
+                        "child '" + childId + "' of node '" + node.id() + "' would form a cycle");
+            }
+        }
+        clearing.addChildren(childIds);
+    }
+
+    private void enrolDevices(Market market, List<Device> devices) {
+        Feeder feeder = requireFeeder(market);
+        List<Device> newDevices = new ArrayList<>();
+        IntArrayList knownRows = new IntArrayList();
+        Set<Long> newHashes = new HashSet<>();
+        for (Device device : devices) {
+            int location = deviceIndex.find(device.id());
+            long hash = Hashing.hashText(device.id());
+            if (location != DeviceIndex.ABSENT) {
+                checkUnchanged(device, location);
+                knownRows.add(DeviceIndex.getRow(location));
+            } else if (deviceIndex.containsHash(hash) || !newHashes.add(hash)) {
+                throw new InvalidInputException(
+                        "device id '" + device.id() + "' is listed twice, or has the same hash as another id");
+            } else {
+                newDevices.add(device);
+            }
+        }
+        int firstRow = feeder.getDevices().getDeviceCount();
+        feeder.getEnrolment().enrol(newDevices);
+        deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
+        knownRows.forEach((int row) -> feeder.getEnrolment().setRemoved(row, false));
+    }
+
+    private void checkUnchanged(Device device, int location) {
+        String feederId = deviceIndex.getMarket(location).getNode().id();
+        Device enrolled =
+                deviceIndex.getFeeder(location).getDevices().getAttributes(DeviceIndex.getRow(location), feederId);
+        if (!enrolled.equals(device)) {
+            throw new InvalidInputException(
+                    "device '" + device.id() + "' is already enrolled with other attributes: " + enrolled);
+        }
+    }
+
+    private void removeDevices(Market market, List<String> deviceIds) {
+        Feeder feeder = requireFeeder(market);
+        for (String deviceId : deviceIds) {
+            int location = deviceIndex.find(deviceId);
+            if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
+                throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
+                        + market.getNode().id() + "'");
+            }
+        }
+        deviceIds.forEach(
+                deviceId -> feeder.getEnrolment().setRemoved(DeviceIndex.getRow(deviceIndex.find(deviceId)), true));
+    }
+
+    private static Feeder requireFeeder(Market market) {
+        if (market.getAllocator() instanceof Feeder feeder) {
+            return feeder;
+        }
+        throw new InvalidInputException(
+                "node '" + market.getNode().id() + "' is not a feeder; only feeders hold devices");
+    }
+}

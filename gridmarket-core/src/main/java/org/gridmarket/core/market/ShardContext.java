@@ -1,0 +1,49 @@
+package org.gridmarket.core.market;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.book.Workspace;
+import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.ShardClock;
+
+/** What the markets of one shard share: clock, rules, scratch space, output and the running snapshot. */
+final class ShardContext {
+    final ShardClock clock = new ShardClock();
+    final Rules rules = new Rules();
+    final Workspace workspace;
+
+    private final ShardOutput output;
+    private final Codec writer = Codec.createWriter();
+    private Consumer<ByteBuffer> snapshotSink = chunk -> {};
+
+    ShardContext(ShardOutput output) {
+        this.output = output;
+        workspace = new Workspace(clock, output);
+    }
+
+    void send(String senderId, String recipientId, Update update) {
+        output.onMessage(new MarketMessage(senderId, recipientId, update.encode(writer)));
+    }
+
+    /** Writes the header of a snapshot to {@code sink}, which also receives the markets. */
+    void startSnapshot(Consumer<ByteBuffer> sink, int marketCount) {
+        snapshotSink = sink;
+        transferHeader(writer, marketCount);
+        sink.accept(writer.drain());
+    }
+
+    /** Transfers the shard's own state, and returns the number of markets. */
+    int transferHeader(Codec codec, int marketCount) {
+        clock.transfer(codec);
+        rules.transfer(codec);
+        return codec.transfer(marketCount);
+    }
+
+    void writeToSnapshot(Market market) {
+        market.snapshotPending = false;
+        market.write(writer);
+        snapshotSink.accept(writer.drain());
+    }
+}

@@ -1,0 +1,2 @@
+/** The capacity tree and its devices. */
+package org.gridmarket.core.network;

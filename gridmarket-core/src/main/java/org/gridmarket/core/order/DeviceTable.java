@@ -1,0 +1,135 @@
+package org.gridmarket.core.order;
+
+import java.util.List;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.state.TextColumn;
+
+/** The devices and homes of a feeder. Both are identified by their row, which never changes. */
+public final class DeviceTable {
+    private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
+
+    private static final int ID = 0;
+    private static final int HOME = 1;
+
+    /** By direction. */
+    private static final int RATING_WATTS = 2;
+
+    private static final int COMMAND_SEQUENCE = 4;
+    private static final int EVENT_SEQUENCE = 6;
+    private static final int LAST_POSITION = 8;
+
+    /** The kind's ordinal, complemented once the device is removed. */
+    private static final int KIND = 10;
+
+    private final Table devices = new Table(0, 11);
+    private final TextColumn deviceIds = new TextColumn(devices, ID);
+    private final Table homes = new Table(0, 1);
+    private final TextColumn homeIds = new TextColumn(homes, ID);
+
+    public int getDeviceCount() {
+        return devices.getRowCount();
+    }
+
+    public int getHomeCount() {
+        return homes.getRowCount();
+    }
+
+    public int addHome(String homeId) {
+        int home = homes.appendRow();
+        homeIds.set(home, homeId);
+        return home;
+    }
+
+    public String getHomeId(int home) {
+        return homeIds.get(home);
+    }
+
+    public boolean hasHomeId(int home, String homeId) {
+        return homeIds.matches(home, homeId);
+    }
+
+    public int addDevice(Device attributes, int home) {
+        int device = devices.appendRow();
+        deviceIds.set(device, attributes.id());
+        devices.set(device, HOME, home);
+        devices.set(device, RATING_WATTS, (int) attributes.maxImportWatts());
+        devices.set(device, RATING_WATTS + 1, (int) attributes.maxExportWatts());
+        devices.set(device, KIND, attributes.kind().ordinal());
+        setLastPosition(device, DeviceEvent.NO_POSITION);
+        return device;
+    }
+
+    public Device getAttributes(int device, String feederId) {
+        return new Device(
+                getId(device),
+                getHomeId(getHome(device)),
+                feederId,
+                getKind(device),
+                getRatingWatts(device, Direction.IMPORT),
+                getRatingWatts(device, Direction.EXPORT));
+    }
+
+    public String getId(int device) {
+        return deviceIds.get(device);
+    }
+
+    public boolean hasId(int device, String deviceId) {
+        return deviceIds.matches(device, deviceId);
+    }
+
+    public int getHome(int device) {
+        return devices.get(device, HOME);
+    }
+
+    public DeviceKind getKind(int device) {
+        return KINDS.get(isRemoved(device) ? ~devices.get(device, KIND) : devices.get(device, KIND));
+    }
+
+    public int getRatingWatts(int device, Direction direction) {
+        return devices.get(device, RATING_WATTS + direction.getIndex());
+    }
+
+    public boolean isRemoved(int device) {
+        return devices.get(device, KIND) < 0;
+    }
+
+    public void setRemoved(int device, boolean removed) {
+        int ordinal = getKind(device).ordinal();
+        devices.set(device, KIND, removed ? ~ordinal : ordinal);
+    }
+
+    public long getNextCommandSequence(int device) {
+        return devices.getLong(device, COMMAND_SEQUENCE) + 1;
+    }
+
+    public void consumeCommandSequence(int device) {
+        devices.addLong(device, COMMAND_SEQUENCE, 1);
+    }
+
+    public long getLastEventSequence(int device) {
+        return devices.getLong(device, EVENT_SEQUENCE);
+    }
+
+    public void consumeEventSequence(int device) {
+        devices.addLong(device, EVENT_SEQUENCE, 1);
+    }
+
+    public long getLastPosition(int device) {
+        return devices.getLong(device, LAST_POSITION);
+    }
+
+    public void setLastPosition(int device, long position) {
+        devices.setLong(device, LAST_POSITION, position);
+    }
+
+    public void transfer(Codec codec) {
+        devices.transfer(codec);
+        deviceIds.transfer(codec);
+        homes.transfer(codec);
+        homeIds.transfer(codec);
+    }
+}

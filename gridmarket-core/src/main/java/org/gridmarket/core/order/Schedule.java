@@ -1,0 +1,148 @@
+package org.gridmarket.core.order;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.state.ArrayColumn;
+
+/**
+ * The firm fills of one order while they are read or changed, in time order and without overlap.
+ *
+ * <p>A fill is a positive, constant power over whole seconds inside one slot. Its energy is always power times duration
+ * rounded toward zero, and a change trades the difference of that figure, so releasing a fill returns exactly its Wh.
+ */
+public final class Schedule {
+    private static final int START_SECOND = 0;
+
+    /** The power, with the sign bit set if the fill gives relief. */
+    private static final int WATTS = 1;
+
+    /** A long of {@code amount << DURATION_BITS | duration}. */
+    private static final int AMOUNT_AND_DURATION = 2;
+
+    private static final int STRIDE = 4;
+
+    public static final int MAX_SIZE = ArrayColumn.MAX_LENGTH / STRIDE;
+
+    private static final int DURATION_BITS = 11;
+
+    private final int[] cells = new int[ArrayColumn.MAX_LENGTH];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isFull() {
+        return size == MAX_SIZE;
+    }
+
+    public long getStart(int fill) {
+        return Integer.toUnsignedLong(cells[fill * STRIDE + START_SECOND]);
+    }
+
+    public int getSeconds(int fill) {
+        return cells[fill * STRIDE + AMOUNT_AND_DURATION] & ((1 << DURATION_BITS) - 1);
+    }
+
+    public long getEnd(int fill) {
+        return getStart(fill) + getSeconds(fill);
+    }
+
+    public int getWatts(int fill) {
+        return cells[fill * STRIDE + WATTS] & Integer.MAX_VALUE;
+    }
+
+    public int getEnergyWh(int fill) {
+        return (int) Units.computeEnergyWh(getWatts(fill), getSeconds(fill));
+    }
+
+    /** Returns whether the fill covers all that remains of its slot, and so frees headroom in the opposite direction. */
+    public boolean givesRelief(int fill) {
+        return cells[fill * STRIDE + WATTS] < 0;
+    }
+
+    /** Returns what the device pays for the fill. */
+    public long getAmount(int fill) {
+        int index = fill * STRIDE + AMOUNT_AND_DURATION;
+        return (((long) cells[index + 1] << 32) | Integer.toUnsignedLong(cells[index])) >> DURATION_BITS;
+    }
+
+    /** Returns what the device pays for {@code energyWh} of the fill, rounded down so that a refund never gains. */
+    public long prorateAmount(int fill, long energyWh) {
+        int totalWh = getEnergyWh(fill);
+        return energyWh == totalWh || totalWh == 0
+                ? getAmount(fill)
+                : IntegerMath.scale(getAmount(fill), energyWh, totalWh);
+    }
+
+    /** Returns the first fill that ends after {@code second}, or {@link #size}. */
+    public int findFirstEndingAfter(long second) {
+        int fill = 0;
+        while (fill < size && getEnd(fill) <= second) {
+            fill++;
+        }
+        return fill;
+    }
+
+    /** Returns the highest power in {@code [startSecond, endSecond)}. */
+    public int getPeakWatts(long startSecond, long endSecond) {
+        int watts = 0;
+        for (int fill = findFirstEndingAfter(startSecond); fill < size && getStart(fill) < endSecond; fill++) {
+            watts = Math.max(watts, getWatts(fill));
+        }
+        return watts;
+    }
+
+    /** Returns the fill that starts at {@code startSecond}, after inserting it with no power if it is absent. */
+    public int findOrInsert(long startSecond, int seconds, boolean givesRelief) {
+        int fill = findFirstEndingAfter(startSecond);
+        if (fill == size || getStart(fill) != startSecond) {
+            System.arraycopy(cells, fill * STRIDE, cells, (fill + 1) * STRIDE, (size - fill) * STRIDE);
+            size++;
+            cells[fill * STRIDE + START_SECOND] = (int) startSecond;
+            cells[fill * STRIDE + WATTS] = givesRelief ? Integer.MIN_VALUE : 0;
+            setAmountAndDuration(fill, 0, seconds);
+        }
+        return fill;
+    }
+
+    /** Sets the power and amount of a fill. A fill with no power is removed, which renumbers the later ones. */
+    public void update(int fill, int watts, long amount) {
+        if (watts == 0) {
+            size--;
+            System.arraycopy(cells, (fill + 1) * STRIDE, cells, fill * STRIDE, (size - fill) * STRIDE);
+        } else {
+            cells[fill * STRIDE + WATTS] = givesRelief(fill) ? watts | Integer.MIN_VALUE : watts;
+            setAmountAndDuration(fill, amount, getSeconds(fill));
+        }
+    }
+
+    /** Drops what lies before {@code second}: it is delivered and can no longer change. */
+    public void dropBefore(long second) {
+        int droppedCount = findFirstEndingAfter(second);
+        if (droppedCount > 0) {
+            size -= droppedCount;
+            System.arraycopy(cells, droppedCount * STRIDE, cells, 0, size * STRIDE);
+        }
+        if (size > 0 && getStart(0) < second) {
+            int seconds = (int) (getEnd(0) - second);
+            setAmountAndDuration(0, prorateAmount(0, Units.computeEnergyWh(getWatts(0), seconds)), seconds);
+            cells[START_SECOND] = (int) second;
+        }
+    }
+
+    private void setAmountAndDuration(int fill, long amount, int seconds) {
+        long packed = (amount << DURATION_BITS) | seconds;
+        cells[fill * STRIDE + AMOUNT_AND_DURATION] = (int) packed;
+        cells[fill * STRIDE + AMOUNT_AND_DURATION + 1] = (int) (packed >> 32);
+    }
+
+    void load(ArrayColumn column, int row) {
+        size = column.getLength(row) / STRIDE;
+        column.copyTo(row, cells);
+    }
+
+    void store(ArrayColumn column, int row) {
+        column.set(row, cells, size * STRIDE);
+    }
+}

@@ -1,0 +1,41 @@
+package org.gridmarket.core.order;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * The ids of ended orders that have postings in open slots, which their devices cannot reuse yet. It keeps 47 bits of
+ * each id's hash beside the device, so a collision can only refuse an order of that same device.
+ */
+public final class UnsettledOrderIds {
+    /** The epoch second, unsigned, at which each id becomes free. */
+    private final Long2IntOpenHashMap expiries = new Long2IntOpenHashMap(0);
+
+    private static long toKey(int device, String orderId) {
+        return Hashing.hashText(orderId) * Limits.MAX_DEVICES_PER_FEEDER + device;
+    }
+
+    public void add(int device, String orderId, long untilSecond) {
+        expiries.put(toKey(device, orderId), (int) untilSecond);
+    }
+
+    public boolean contains(int device, String orderId) {
+        return expiries.containsKey(toKey(device, orderId));
+    }
+
+    public void removeSettled(long second) {
+        expiries.values().removeIf((int expiry) -> Integer.toUnsignedLong(expiry) <= second);
+        expiries.trim();
+    }
+
+    public void transfer(Codec codec) {
+        long[] keys = expiries.keySet().toLongArray();
+        Arrays.sort(keys);
+        for (long key : codec.transfer(keys)) {
+            expiries.put(key, codec.transfer(expiries.get(key)));
+        }
+    }
+}

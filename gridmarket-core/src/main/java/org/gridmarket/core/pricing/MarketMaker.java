@@ -1,0 +1,191 @@
+package org.gridmarket.core.pricing;
+
+import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * A feeder's prices. Each slot has one cumulative cost function of its net energy, and a trade is worth the difference
+ * of that function, so no round trip gains money. Energy, not power, moves the price: a short fill moves it little.
+ *
+ * <pre>price = energy price + import rent - export rent
+ * rent  = max(own level, boundary level) on the {@link RentLadder} + expected rent</pre>
+ *
+ * From the gate on, the own level is the one that clears the real queue, and there is no expected rent.
+ */
+public final class MarketMaker {
+    /** The net energy in the row's direction; the two rows of a slot hold opposite values. */
+    private static final int NET_WH = 0;
+
+    private static final int GATE_LEVEL = 1;
+    private static final int EXPECTED_RENT = 2;
+    private static final int EXPECTED_RENT_DEPTH = 3;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Ledger ledger;
+    private final Table rows;
+
+    public MarketMaker(Boundary boundary, Ledger ledger) {
+        this.boundary = boundary;
+        this.ledger = ledger;
+        horizon = boundary.getHorizon();
+        rows = new Table(horizon.getRowCount(), 4);
+    }
+
+    /** Sets the level that clears the queue, and returns whether it changed. */
+    public boolean setGateLevel(int row, int level) {
+        boolean changed = rows.get(row, GATE_LEVEL) != level;
+        rows.set(row, GATE_LEVEL, level);
+        return changed;
+    }
+
+    public void setExpectedRent(int row, int rent, int depth) {
+        rows.set(row, EXPECTED_RENT, horizon.isRanked(Horizon.toSlot(row)) ? 0 : rent);
+        rows.set(row, EXPECTED_RENT_DEPTH, depth);
+    }
+
+    /** Returns the net energy of {@code row} as mean power over its slot. */
+    public long getMeanWatts(int row) {
+        return (long) rows.get(row, NET_WH) * (Units.SECONDS_PER_HOUR / horizon.getSlotSeconds());
+    }
+
+    /** Returns the rent of {@code row} as quoted, which is for the next Wh bought. */
+    public int getQuotedRent(int row) {
+        return computeRent(
+                row,
+                findLevel(
+                        row,
+                        rows.get(row, NET_WH) - (long) Horizon.toDirection(row).getIndex()));
+    }
+
+    /** Returns the depth of the market that constrains {@code row}: an ancestor that signals scarcity, or the feeder. */
+    public int getBindingDepth(int row) {
+        boolean signalled =
+                boundary.getRentLevel(row) > 0 || boundary.getOpenLevelCount(row) < Summary.SERVICE_LEVEL_COUNT;
+        return signalled && boundary.getTradingLimit(row) < boundary.getOwnLimit(row)
+                ? boundary.getBindingDepth(row)
+                : boundary.getDepth();
+    }
+
+    /**
+     * Returns the <i>cost</i> of one Wh in the row's direction after {@code tradedWh} more: its price for a buy, and
+     * its negated price for a sell. Lower is better on both sides.
+     */
+    public int computeCost(int row, long tradedWh) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long netWh = rows.get(row, NET_WH) + tradedWh;
+        return computeCostAtLevel(row, findLevel(row, netWh))
+                - computeRent(oppositeRow, findLevel(oppositeRow, -netWh - 1));
+    }
+
+    /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
+    public int computeCostAtLevel(int row, int level) {
+        return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row) + computeRent(row, level);
+    }
+
+    /** Returns the cost without the feeder's own rent, at which a buy and a sell cross. */
+    public int computeBoundaryCost(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return computeCostAtLevel(row, boundary.getRentLevel(row))
+                - computeRent(oppositeRow, boundary.getRentLevel(oppositeRow));
+    }
+
+    /** Returns how much of {@code energyWh} can trade in {@code row} before the cost passes {@code maxCost}. */
+    public long limitByCost(int row, long energyWh, int maxCost) {
+        if (maxCost == Integer.MAX_VALUE || computeCost(row, energyWh - 1) <= maxCost) {
+            return energyWh;
+        }
+        long low = 0;
+        for (long high = energyWh - 1; low < high; ) {
+            long middle = (low + high) >>> 1;
+            if (computeCost(row, middle) <= maxCost) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /**
+     * Moves the slot's net import by {@code importWh}, posts the energy and each rent to its account, and returns their
+     * sum. A trade that is {@code crossed} with its opposite pays no rent to the feeder's own curve.
+     */
+    public long trade(int slot, int importWh, boolean crossed) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        long energyAmount = (long) importWh * boundary.getEnergyPrice(importRow);
+        ledger.postSupply(slot, energyAmount);
+        return energyAmount
+                + chargeRent(importRow, importWh, crossed)
+                + chargeRent(Horizon.toOppositeRow(importRow), -importWh, crossed);
+    }
+
+    private long chargeRent(int row, int energyWh, boolean crossed) {
+        int slot = Horizon.toSlot(row);
+        int level = boundary.getRentLevel(row);
+        long boundaryAmount = (long) energyWh * RentLadder.computeRent(boundary, row, level, 0);
+        long expectedAmount = (long) energyWh * computeRent(row, level) - boundaryAmount;
+        long netWh = rows.get(row, NET_WH);
+        long ownAmount =
+                crossed ? 0 : computeCumulativeOwnRent(row, netWh + energyWh) - computeCumulativeOwnRent(row, netWh);
+        rows.add(row, NET_WH, energyWh);
+        ledger.postRent(slot, boundary.getBindingDepth(row), boundaryAmount);
+        ledger.postRent(slot, rows.get(row, EXPECTED_RENT_DEPTH), expectedAmount);
+        ledger.postRent(slot, boundary.getDepth(), ownAmount);
+        return boundaryAmount + expectedAmount + ownAmount;
+    }
+
+    /** Returns the integral, up to {@code netWh}, of the rent above the boundary's. */
+    private long computeCumulativeOwnRent(int row, long netWh) {
+        int boundaryLevel = boundary.getRentLevel(row);
+        int topLevel = findLevel(row, netWh);
+        if (topLevel == boundaryLevel) {
+            return 0;
+        }
+        if (horizon.hasReachedGate(Horizon.toSlot(row))) {
+            return netWh * (computeRent(row, topLevel) - computeRent(row, boundaryLevel));
+        }
+        long allowanceWh = getAllowanceWh(row);
+        long amount = 0;
+        for (int level = boundaryLevel + 1; level <= topLevel; level++) {
+            amount += (netWh - RentLadder.computeThresholdWh(allowanceWh, level))
+                    * (computeRent(row, level) - computeRent(row, level - 1));
+        }
+        return amount;
+    }
+
+    /** Returns the rent level of the Wh that takes the row's net energy from {@code netWh} to one more. */
+    private int findLevel(int row, long netWh) {
+        int level = boundary.getRentLevel(row);
+        if (horizon.hasReachedGate(Horizon.toSlot(row))) {
+            return Math.max(level, rows.get(row, GATE_LEVEL));
+        }
+        long allowanceWh = getAllowanceWh(row);
+        while (level < RentLadder.TOP_LEVEL && netWh >= RentLadder.computeThresholdWh(allowanceWh, level + 1)) {
+            level++;
+        }
+        return level;
+    }
+
+    private long getAllowanceWh(int row) {
+        return Units.computeEnergyWh(boundary.getTradingLimit(row), horizon.getSlotSeconds());
+    }
+
+    private int computeRent(int row, int level) {
+        return RentLadder.computeRent(boundary, row, level, rows.get(row, EXPECTED_RENT));
+    }
+
+    public void closeSlot() {
+        rows.shiftRows(Horizon.ROWS_PER_SLOT);
+    }
+
+    public void transfer(Codec codec) {
+        rows.transfer(codec);
+    }
+}

@@ -1,0 +1,48 @@
+package org.gridmarket.core.pricing;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.time.Horizon;
+
+/** The eight rent levels that all markets share: zero up to 70% utilisation, then rising with the square of the level. */
+public final class RentLadder {
+    public static final int TOP_LEVEL = Summary.RENT_LEVEL_COUNT - 1;
+
+    private static final int FREE_UTILISATION_PERMILLE = 700;
+    private static final int PRICED_UTILISATION_PERMILLE = IntegerMath.PERMILLE - FREE_UTILISATION_PERMILLE;
+
+    private RentLadder() {}
+
+    /** Returns the rent of {@code level} plus {@code expectedRent}, cut so that the price stays inside the operator's caps. */
+    public static int computeRent(Boundary boundary, int row, int level, int expectedRent) {
+        if (level == 0 && expectedRent == 0) {
+            return 0;
+        }
+        Rules rules = boundary.getHorizon().getRules();
+        long rent = (long) rules.get(Parameter.MAX_CURVE_RENT) * level * level / (TOP_LEVEL * TOP_LEVEL) + expectedRent;
+        int energyPrice = boundary.getEnergyPrice(row);
+        int maxRent = Horizon.toDirection(row) == Direction.IMPORT
+                ? rules.get(Parameter.PRICE_CAP) - energyPrice
+                : energyPrice - rules.get(Parameter.PRICE_FLOOR);
+        return (int) IntegerMath.clamp(rent, 0, maxRent);
+    }
+
+    /** Returns the least allowance at which all of {@code demandWatts} is priced at {@code level} or below. */
+    public static long computeAllowance(long demandWatts, int level) {
+        long utilisation = (long) FREE_UTILISATION_PERMILLE * TOP_LEVEL + (long) PRICED_UTILISATION_PERMILLE * level;
+        return (demandWatts * IntegerMath.PERMILLE * TOP_LEVEL + utilisation - 1) / utilisation;
+    }
+
+    /** Returns the net energy from which {@code level}, 1 or higher, applies. The allowance may be negative. */
+    static long computeThresholdWh(long allowanceWh, int level) {
+        return allowanceWh
+                - Math.abs(allowanceWh)
+                        * PRICED_UTILISATION_PERMILLE
+                        * (TOP_LEVEL + 1 - level)
+                        / (IntegerMath.PERMILLE * TOP_LEVEL);
+    }
+}

@@ -1,0 +1,2 @@
+/** Supply, rent, a feeder's cost function, and versioned quotes. */
+package org.gridmarket.core.pricing;

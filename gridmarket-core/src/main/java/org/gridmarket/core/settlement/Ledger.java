@@ -1,0 +1,147 @@
+package org.gridmarket.core.settlement;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * A feeder's accounts by slot: its devices' charges and payments, the supplier, and the rent of each market from the
+ * root to the feeder. A slot's row is final when the slot closes, and is then kept packed for the retention period.
+ */
+public final class Ledger {
+    private static final int CHARGED = 0;
+    private static final int PAID_TO_DEVICES = 1;
+    private static final int PAID_TO_SUPPLY = 2;
+    private static final int RENT_BY_DEPTH = 3;
+
+    private final Horizon horizon;
+    private final List<String> pathIds;
+    private final int accountCount;
+    private final Table openSlots;
+
+    /** By epoch day, an encoded array that holds each closed slot's start second followed by its accounts. */
+    private final NavigableMap<Long, byte[]> closedSlotsByDay = new TreeMap<>();
+
+    private long[] totals;
+
+    /** @param pathIds the markets from the root down to the feeder */
+    public Ledger(Horizon horizon, List<String> pathIds) {
+        this.horizon = horizon;
+        this.pathIds = pathIds;
+        accountCount = RENT_BY_DEPTH + pathIds.size();
+        openSlots = new Table(horizon.getSlotCount(), accountCount * 2);
+        totals = new long[accountCount];
+    }
+
+    /** Posts {@code amount}, which is positive when the device pays. */
+    public void postDevice(int slot, Direction orderDirection, long amount) {
+        post(slot, orderDirection == Direction.IMPORT ? CHARGED : PAID_TO_DEVICES, orderDirection.getSign() * amount);
+    }
+
+    public void postSupply(int slot, long amount) {
+        post(slot, PAID_TO_SUPPLY, amount);
+    }
+
+    public void postRent(int slot, int depth, long amount) {
+        post(slot, RENT_BY_DEPTH + depth, amount);
+    }
+
+    private void post(int slot, int account, long amount) {
+        if (amount != 0) {
+            openSlots.addLong(slot, account * 2, amount);
+            totals[account] += amount;
+        }
+    }
+
+    /** Returns the slot's rent accounts by depth. */
+    public long[] copyRents(int slot) {
+        return Arrays.copyOfRange(copyAccounts(slot), RENT_BY_DEPTH, accountCount);
+    }
+
+    private long[] copyAccounts(int slot) {
+        long[] accounts = new long[accountCount];
+        Arrays.setAll(accounts, account -> openSlots.getLong(slot, account * 2));
+        return accounts;
+    }
+
+    /** Returns the totals of all slots so far, with the rent of all markets together. */
+    public Money getTotals() {
+        long rent = 0;
+        for (int account = RENT_BY_DEPTH; account < accountCount; account++) {
+            rent += totals[account];
+        }
+        return new Money(totals[CHARGED], totals[PAID_TO_DEVICES], totals[PAID_TO_SUPPLY], rent);
+    }
+
+    /** Closes slot 0 and passes its final rows to {@code onSettled}. */
+    public void closeSlot(Consumer<SettlementRow> onSettled) {
+        long[] accounts = copyAccounts(0);
+        long day = horizon.getStartSecond(0) / Horizon.SECONDS_PER_DAY;
+        if (!Arrays.equals(accounts, new long[accountCount])) {
+            emitRows(horizon.getStartMillis(0), accounts, onSettled);
+            byte[] packed = closedSlotsByDay.get(day);
+            LongArrayList values = packed == null ? new LongArrayList() : LongArrayList.wrap(unpack(packed));
+            values.add(horizon.getStartSecond(0));
+            values.addElements(values.size(), accounts);
+            Codec writer = Codec.createWriter();
+            writer.transfer(values.toLongArray());
+            closedSlotsByDay.put(day, writer.drainToArray());
+        }
+        closedSlotsByDay
+                .headMap(day - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS))
+                .clear();
+        openSlots.shiftRows(1);
+    }
+
+    private static long[] unpack(byte[] packed) {
+        return Codec.createReader(ByteBuffer.wrap(packed)).transfer(new long[0]);
+    }
+
+    /** Passes the rows of the retained and open slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
+    public void forEachRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
+        Consumer<SettlementRow> filter = row -> {
+            if (row.slotStartMillis() >= fromMillis && row.slotStartMillis() < toMillis) {
+                consumer.accept(row);
+            }
+        };
+        long dayMillis = Horizon.SECONDS_PER_DAY * 1000L;
+        for (byte[] packed : closedSlotsByDay
+                .subMap(fromMillis / dayMillis, Math.max(fromMillis, toMillis) / dayMillis + 1)
+                .values()) {
+            long[] values = unpack(packed);
+            for (int index = 0; index < values.length; index += accountCount + 1) {
+                emitRows(values[index] * 1000, Arrays.copyOfRange(values, index + 1, index + 1 + accountCount), filter);
+            }
+        }
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            emitRows(horizon.getStartMillis(slot), copyAccounts(slot), filter);
+        }
+    }
+
+    private void emitRows(long startMillis, long[] accounts, Consumer<SettlementRow> consumer) {
+        for (int depth = 0; depth < pathIds.size(); depth++) {
+            long rent = accounts[RENT_BY_DEPTH + depth];
+            Money money = depth == pathIds.size() - 1
+                    ? new Money(accounts[CHARGED], accounts[PAID_TO_DEVICES], accounts[PAID_TO_SUPPLY], rent)
+                    : new Money(0, 0, 0, rent);
+            if (!money.equals(Money.ZERO)) {
+                consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
+            }
+        }
+    }
+
+    public void transfer(Codec codec) {
+        openSlots.transfer(codec);
+        codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);
+        totals = codec.transfer(totals);
+    }
+}

@@ -1,0 +1,2 @@
+/** The double-entry ledger. */
+package org.gridmarket.core.settlement;

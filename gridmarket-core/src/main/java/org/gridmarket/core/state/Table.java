@@ -1,0 +1,92 @@
+package org.gridmarket.core.state;
+
+import java.util.Arrays;
+
+/**
+ * Fixed-width records in one int array. Millions of records then cost no object headers and no garbage collection, and
+ * a snapshot is one memory copy. A long takes two adjacent columns.
+ */
+public final class Table {
+    private final int columnCount;
+    private int[] cells;
+    private int rowCount;
+
+    /** Creates {@code rowCount} rows of zeros. */
+    public Table(int rowCount, int columnCount) {
+        this.columnCount = columnCount;
+        this.rowCount = rowCount;
+        this.cells = new int[rowCount * columnCount];
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public int getColumnCount() {
+        return columnCount;
+    }
+
+    public int get(int row, int column) {
+        return cells[row * columnCount + column];
+    }
+
+    public void set(int row, int column, int value) {
+        cells[row * columnCount + column] = value;
+    }
+
+    public void add(int row, int column, int increment) {
+        cells[row * columnCount + column] += increment;
+    }
+
+    public long getUnsigned(int row, int column) {
+        return Integer.toUnsignedLong(get(row, column));
+    }
+
+    public long getLong(int row, int column) {
+        return ((long) get(row, column + 1) << 32) | getUnsigned(row, column);
+    }
+
+    public void setLong(int row, int column, long value) {
+        set(row, column, (int) value);
+        set(row, column + 1, (int) (value >> 32));
+    }
+
+    public void addLong(int row, int column, long increment) {
+        setLong(row, column, getLong(row, column) + increment);
+    }
+
+    /** Appends a row of zeros and returns its index. */
+    public int appendRow() {
+        if (rowCount * columnCount == cells.length) {
+            cells = Arrays.copyOf(cells, (rowCount + rowCount / 8 + 4) * columnCount);
+        }
+        return rowCount++;
+    }
+
+    public void clearRow(int row) {
+        Arrays.fill(cells, row * columnCount, (row + 1) * columnCount, 0);
+    }
+
+    /** Drops the first {@code count} rows and appends as many rows of zeros. */
+    public void shiftRows(int count) {
+        int keptLength = (rowCount - count) * columnCount;
+        System.arraycopy(cells, count * columnCount, cells, 0, keptLength);
+        Arrays.fill(cells, keptLength, rowCount * columnCount, 0);
+    }
+
+    public void copyRowTo(int row, int[] destination, int offset) {
+        System.arraycopy(cells, row * columnCount, destination, offset, columnCount);
+    }
+
+    public void copyRowFrom(int row, int[] source, int offset) {
+        System.arraycopy(source, offset, cells, row * columnCount, columnCount);
+    }
+
+    public void transfer(Codec codec) {
+        rowCount = codec.transfer(rowCount);
+        if (codec.isReading()) {
+            cells = new int[rowCount * columnCount];
+        }
+        codec.transferInts(cells, rowCount * columnCount);
+    }
+}

@@ -1,0 +1,2 @@
+/** Flat tables and their binary encoding. */
+package org.gridmarket.core.state;

@@ -1,0 +1,87 @@
+package org.gridmarket.core.time;
+
+import org.gridmarket.core.state.Codec;
+
+/**
+ * The two clocks of a shard and its quote versions, all taken from log stamps.
+ *
+ * <p>Market time selects slots. Real time ages quotes and summaries: it follows the leader's monotonic clock, and jumps
+ * forward at a change of leader, because nobody measured the gap.
+ */
+public final class ShardClock {
+    public static final int TICK_MILLIS = 250;
+    public static final int MAX_QUOTE_AGE_MILLIS = 1000;
+
+    /** How many consecutive quote versions can be valid at once. */
+    public static final int VALID_QUOTE_COUNT = MAX_QUOTE_AGE_MILLIS / TICK_MILLIS + 1;
+
+    /** Longer than the life of a quote or a summary. */
+    private static final int UNKNOWN_GAP_MILLIS = 2000;
+
+    private long term = Long.MIN_VALUE;
+    private long marketMillis;
+    private long realMillis;
+    private long realOffsetMillis;
+    private long quoteVersion;
+
+    /** The real times of the latest ticks, newest first. */
+    private long[] tickMillis = new long[VALID_QUOTE_COUNT];
+
+    public void advance(long newTerm, long newMarketMillis, long monotonicMillis) {
+        if (newTerm != term) {
+            term = newTerm;
+            realOffsetMillis = realMillis + UNKNOWN_GAP_MILLIS - monotonicMillis;
+        }
+        realMillis = Math.max(realMillis, monotonicMillis + realOffsetMillis);
+        marketMillis = Math.max(marketMillis, newMarketMillis);
+    }
+
+    /** Moves past the clock of a market's previous shard, so that none of that market's stamps lies in the future. */
+    public void advancePast(ShardClock source) {
+        long jumpMillis = Math.max(0, source.realMillis - realMillis) + UNKNOWN_GAP_MILLIS;
+        realMillis += jumpMillis;
+        realOffsetMillis += jumpMillis;
+        marketMillis = Math.max(marketMillis, source.marketMillis);
+        quoteVersion = Math.max(quoteVersion, source.quoteVersion);
+    }
+
+    public void issueQuoteVersion() {
+        quoteVersion++;
+        System.arraycopy(tickMillis, 0, tickMillis, 1, VALID_QUOTE_COUNT - 1);
+        tickMillis[0] = realMillis;
+    }
+
+    public long getMarketMillis() {
+        return marketMillis;
+    }
+
+    public long getRealMillis() {
+        return realMillis;
+    }
+
+    public long getQuoteVersion() {
+        return quoteVersion;
+    }
+
+    public long getQuoteAgeMillis() {
+        return realMillis - tickMillis[0];
+    }
+
+    public boolean isCurrentQuoteValid() {
+        return getQuoteAgeMillis() <= MAX_QUOTE_AGE_MILLIS;
+    }
+
+    public boolean isQuoteValid(long version) {
+        long index = quoteVersion - version;
+        return index >= 0 && index < VALID_QUOTE_COUNT && realMillis - tickMillis[(int) index] <= MAX_QUOTE_AGE_MILLIS;
+    }
+
+    public void transfer(Codec codec) {
+        term = codec.transfer(term);
+        marketMillis = codec.transfer(marketMillis);
+        realMillis = codec.transfer(realMillis);
+        realOffsetMillis = codec.transfer(realOffsetMillis);
+        quoteVersion = codec.transfer(quoteVersion);
+        tickMillis = codec.transfer(tickMillis);
+    }
+}

@@ -1,0 +1,2 @@
+/** Immutable descriptions of markets, devices and orders. */
+package org.gridmarket.core.view;
