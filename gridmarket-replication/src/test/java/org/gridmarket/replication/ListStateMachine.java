@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.FileUtils;
 
 /** A list of strings. The values are in append-only files, and the snapshot's state is only their count. */
-final class ListStateMachine implements StateMachine<CompletableFuture<Long>> {
+public final class ListStateMachine implements StateMachine<CompletableFuture<Long>> {
     private static final int VALUES_PER_FILE = 8;
 
     final List<String> values = new CopyOnWriteArrayList<>();
@@ -31,7 +31,7 @@ final class ListStateMachine implements StateMachine<CompletableFuture<Long>> {
 
     private final Path historyDirectory;
 
-    ListStateMachine(Path historyDirectory) {
+    public ListStateMachine(Path historyDirectory) {
         this.historyDirectory = historyDirectory;
     }
 

@@ -1,0 +1,60 @@
+package org.gridmarket.replication.rejoin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.storage.LogPosition;
+import org.junit.jupiter.api.Test;
+
+class ReportSetTest {
+    @Test
+    void memberNeedsEveryOtherMember() {
+        ReportSet reports = new ReportSet("a", ProbeReport.getDefaultInstance());
+        reports.addReport("b", createReport(9, 2, 40, "a", "b", "c"));
+        assertThat(reports.isSufficient()).isFalse();
+
+        reports.addReport("c", createReport(3, 3, 30, "a", "b", "c"));
+
+        assertThat(reports.isSufficient()).isTrue();
+        assertThat(reports.computeTarget()).isEqualTo(new RejoinTarget(9, new LogPosition(3, 30)));
+    }
+
+    @Test
+    void followsNewestMembershipAndIgnoresRetiredReplica() {
+        ReportSet reports = new ReportSet("a", createReport(1, 1, 1, "a", "b", "c"));
+        reports.addReport("c", createReport(99, 2, 10, "a", "b", "c"));
+        reports.addReport("b", createReport(3, 3, 20, "a", "b", "d"));
+        assertThat(reports.isSufficient()).isFalse();
+        assertThat(reports.listMissingMembers()).containsExactly("d");
+
+        reports.addReport("d", createReport(4, 3, 25, "a", "b", "d"));
+
+        assertThat(reports.isSufficient()).isTrue();
+        assertThat(reports.computeTarget()).isEqualTo(new RejoinTarget(4, new LogPosition(3, 25)));
+    }
+
+    @Test
+    void spareNeedsMajorityThatHasRejoined() {
+        ReportSet reports = new ReportSet("spare", ProbeReport.getDefaultInstance());
+        ProbeReport probing = createReport(2, 2, 5, "a", "b", "c");
+        ProbeReport rejoined = probing.toBuilder().setRejoined(true).build();
+        reports.addReport("a", rejoined);
+        reports.addReport("b", probing);
+        assertThat(reports.isSufficient()).isFalse();
+
+        reports.addReport("b", rejoined);
+
+        assertThat(reports.isSufficient()).isTrue();
+    }
+
+    private static ProbeReport createReport(long term, long lastLogTerm, long lastLogIndex, String... members) {
+        return ProbeReport.newBuilder()
+                .setTerm(term)
+                .setLastLogTerm(lastLogTerm)
+                .setLastLogIndex(lastLogIndex)
+                .setMembership(GroupMembership.newBuilder().addAllMembers(List.of(members)))
+                .build();
+    }
+}

@@ -1,0 +1,114 @@
+package org.gridmarket.replication.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.replication.TestFiles;
+import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotStoreTest {
+    private static final Duration RETENTION = Duration.ofMillis(100);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void importFetchesOnlyNewFilesAndResumesAfterFailure() throws IOException {
+        try (ReplicaStorage source = openStorage("a");
+                ReplicaStorage target = openStorage("b")) {
+            assertThat(importSnapshot(saveSnapshot(source, 0), target, 3)).hasSize(3);
+            saveSnapshot(source, 1);
+            StoredSnapshot third = saveSnapshot(source, 2);
+            assertThatThrownBy(() -> importSnapshot(third, target, 1)).hasMessage("connection lost");
+
+            assertThat(importSnapshot(third, target, 3)).containsExactly("state", "0000000000000000003.log.zst");
+            assertThat(listRetainedIndexes(target)).containsExactly(1L, 2L, 3L);
+        }
+    }
+
+    @Test
+    void linksAppendOnlyFilesInsteadOfCopying() throws IOException {
+        try (ReplicaStorage storage = openStorage("a")) {
+            StoredSnapshot snapshot = saveSnapshot(storage, 0);
+            Path linked = snapshot.getPath(
+                    snapshot.listFiles(SnapshotFile.Kind.APPEND_ONLY, 1).get(0));
+
+            assertThat(Files.isSameFile(linked, directory.resolve("history"))).isTrue();
+        }
+    }
+
+    @Test
+    void retainsBetweenOneAndTwoPeriods() throws IOException {
+        try (ReplicaStorage storage = openStorage("a")) {
+            for (long nowMillis : new long[] {0, 50, 100, 199}) {
+                saveSnapshot(storage, nowMillis);
+            }
+            assertThat(listRetainedIndexes(storage)).containsExactly(1L, 2L, 3L, 4L);
+
+            StoredSnapshot snapshot = saveSnapshot(storage, 200);
+
+            assertThat(listRetainedIndexes(storage)).containsExactly(4L, 5L);
+            assertThat(StoredSnapshotSource.openBaseState(snapshot)
+                            .getDirectory()
+                            .resolve("state"))
+                    .hasContent("3");
+            assertThat(TestFiles.findFiles(directory, ArchiveFiles.SUFFIX)).hasSize(2);
+        }
+    }
+
+    @Test
+    void refusesDirectoryOfAnotherNode() throws IOException {
+        openStorage("a").close();
+
+        assertThatThrownBy(() -> ReplicaStorage.open(directory.resolve("a"), "b", 1))
+                .hasMessageContaining("belongs to node a");
+    }
+
+    private ReplicaStorage openStorage(String nodeId) throws IOException {
+        return ReplicaStorage.open(directory.resolve(nodeId), nodeId, ReplicaStorage.MAX_SEGMENT_BYTES);
+    }
+
+    /** Appends one record and takes a snapshot of it. */
+    private StoredSnapshot saveSnapshot(ReplicaStorage storage, long nowMillis) throws IOException {
+        LogPosition position = new LogPosition(1, storage.getLastPosition().index() + 1);
+        storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
+        SnapshotBuilder builder = new SnapshotBuilder(
+                storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, nowMillis));
+        Files.writeString(builder.getDirectory().resolve("state"), Long.toString(position.index()));
+        builder.addAppendOnlyFile(Files.writeString(directory.resolve("history"), "event"), 5);
+        builder.commitSnapshot();
+        return storage.snapshots().getLatest();
+    }
+
+    private static List<String> importSnapshot(StoredSnapshot snapshot, ReplicaStorage target, int maxFetchCount)
+            throws IOException {
+        List<String> fetchedNames = new ArrayList<>();
+        SnapshotImporter.FileFetcher fetcher = (fileIndex, output) -> {
+            if (fetchedNames.size() == maxFetchCount) {
+                throw new IOException("connection lost");
+            }
+            SnapshotFile file = snapshot.manifest().getFiles(fileIndex);
+            fetchedNames.add(file.getName());
+            Files.copy(snapshot.getPath(file), output);
+        };
+        new SnapshotImporter(target.snapshots(), fetcher).importSnapshot(snapshot.manifest());
+        return fetchedNames;
+    }
+
+    private static List<Long> listRetainedIndexes(ReplicaStorage storage) throws IOException {
+        List<Long> indexes = new ArrayList<>();
+        storage.forEachRecord(
+                storage.snapshots().getLatest().getBaseIndex() + 1, record -> indexes.add(record.getIndex()));
+        return indexes;
+    }
+}
