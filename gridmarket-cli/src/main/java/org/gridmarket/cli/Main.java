@@ -16,6 +16,8 @@ import picocli.CommandLine.ScopeType;
             GenerateCommand.class,
             ValidateCommand.class,
             SimulateCommand.class,
+            FleetCommand.class,
+            MergeCommand.class,
         })
 public final class Main {
     public static final int EXIT_SUCCESS = 0;

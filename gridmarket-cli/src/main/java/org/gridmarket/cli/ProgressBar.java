@@ -36,7 +36,7 @@ final class ProgressBar implements AutoCloseable {
     }
 
     private synchronized void drawBar() {
-        int percent = (int) (100 * progress.getAsDouble());
+        int percent = (int) Math.max(0, Math.min(100, 100 * progress.getAsDouble()));
         if (closed || (!redraws && percent / 10 <= printedTenths)) {
             return;
         }

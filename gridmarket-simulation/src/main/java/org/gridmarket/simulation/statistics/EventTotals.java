@@ -22,6 +22,7 @@ public final class EventTotals {
     public final SlotSeries rent;
 
     final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
+    private long eventCount;
     long commandCount;
     long placedOrderCount;
     long filledOnPlacementCount;
@@ -29,7 +30,7 @@ public final class EventTotals {
     long filledWh;
     long filledAtCommandWh;
 
-    EventTotals(SlotGrid grid) {
+    public EventTotals(SlotGrid grid) {
         boughtWh = new SlotSeries(grid);
         soldWh = new SlotSeries(grid);
         curtailedWh = new SlotSeries(grid);
@@ -39,7 +40,20 @@ public final class EventTotals {
         rent = new SlotSeries(grid);
     }
 
-    void add(DeviceEvent event) {
+    public long getEventCount() {
+        return eventCount;
+    }
+
+    public long getCommandCount() {
+        return commandCount;
+    }
+
+    public long countRefusals() {
+        return refusalCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public void add(DeviceEvent event) {
+        eventCount++;
         boolean isDecision = event.getCommand() != null;
         commandCount += isDecision ? 1 : 0;
         curtailmentCount += event.getType() == EventType.CURTAILED ? 1 : 0;
@@ -91,6 +105,7 @@ public final class EventTotals {
         paidToSupply.addAll(other.paidToSupply);
         rent.addAll(other.rent);
         other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));
+        eventCount += other.eventCount;
         commandCount += other.commandCount;
         placedOrderCount += other.placedOrderCount;
         filledOnPlacementCount += other.filledOnPlacementCount;

@@ -1,0 +1,140 @@
+package org.gridmarket.cli;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.util.concurrent.Callable;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.Units;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.simulation.SkippedRows;
+import org.gridmarket.simulation.fleet.Fleet;
+import org.gridmarket.simulation.fleet.FleetFigures;
+import org.gridmarket.simulation.fleet.LiveFleet;
+import org.gridmarket.simulation.fleet.LiveFleetOptions;
+import org.gridmarket.simulation.fleet.Partition;
+import org.gridmarket.simulation.fleet.ReplayFleet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code fleet} command. */
+@Command(
+        name = "fleet",
+        description = "Sends a scenario's orders, supply and events to a running cluster when its clock reaches them.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FleetCommand implements Callable<Integer> {
+    static final class LiveOptions {
+        @Option(names = "--live", required = true, description = "Runs physical device models in place of orders.csv.")
+        boolean enabled;
+
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                description = "Determines the models' sizes and habits (default: 1).")
+        long seed = 1;
+
+        @Option(
+                names = "--wind-drop-at",
+                paramLabel = "TIME",
+                description = "Removes most of the cheapest supply for six hours.")
+        @Nullable
+        OffsetDateTime windDropTime;
+
+        @Option(names = "--herd-at", paramLabel = "TIME", description = "Makes all devices buy at once, at any price.")
+        @Nullable
+        OffsetDateTime herdTime;
+    }
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "SCENARIO", description = "The scenario directory.")
+    private Path scenarioDirectory;
+
+    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster's cluster.json.")
+    private Path clusterFile;
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Receives fills.csv and settlement.csv.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description = "Stops at this market time, such as 2027-01-12T20:00:00Z (default: the last deadline).")
+    private @Nullable OffsetDateTime untilTime;
+
+    @Option(
+            names = "--partition",
+            paramLabel = "I/N",
+            description = "Runs part I of N, from 1. Combine the parts' results with merge.")
+    private String partitionText = "1/1";
+
+    @ArgGroup(exclusive = false)
+    private LiveOptions live = new LiveOptions();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Partition partition = Partition.parseText(partitionText);
+        ClusterFile cluster = ClusterFile.read(clusterFile);
+        Scenario scenario = Scenario.open(scenarioDirectory);
+        return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);
+    }
+
+    private int runLive(ClusterFile cluster, Scenario scenario, Partition partition) throws InterruptedException {
+        try (LiveFleet fleet = new LiveFleet(
+                cluster, scenario, LiveFleetOptions.DEFAULTS.withSeed(live.seed).withPartition(partition))) {
+            fleet.scheduleWindDrop(toMillisOrMaximum(live.windDropTime));
+            fleet.scheduleHerd(toMillisOrMaximum(live.herdTime));
+            return runFleet(fleet, scenario);
+        }
+    }
+
+    private int runReplay(ClusterFile cluster, Scenario scenario, Partition partition) throws InterruptedException {
+        SkippedRows skippedRows = new SkippedRows(spec.commandLine().getErr()::println);
+        try (ReplayFleet fleet = new ReplayFleet(cluster, scenario, partition, skippedRows)) {
+            int exitCode = runFleet(fleet, scenario);
+            spec.commandLine()
+                    .getOut()
+                    .println("Longest lag from a row's time to its decision: " + fleet.getMaxLagMillis()
+                            + " ms of market time");
+            return exitCode;
+        } finally {
+            skippedRows.reportTotal();
+        }
+    }
+
+    private int runFleet(Fleet fleet, Scenario scenario) throws InterruptedException {
+        long untilMillis = toMillisOrMaximum(untilTime);
+        long startMillis = fleet.getFigures().marketMillis();
+        double durationMillis = (double) Math.max(1, Math.min(untilMillis, scenario.getEndMillis()) - startMillis);
+        long rowCount;
+        try (ProgressBar unused = new ProgressBar(
+                spec.commandLine().getErr(),
+                "Fleet",
+                () -> (fleet.getFigures().marketMillis() - startMillis) / durationMillis)) {
+            rowCount = fleet.runUntil(untilMillis, outputDirectory);
+        }
+        FleetFigures figures = fleet.getFigures();
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(figures.commandCount() + " commands decided (" + figures.refusalCount() + " refused), "
+                + figures.eventCount() + " events received");
+        out.println(Units.toKilo(figures.boughtWh()) + " kWh bought, " + Units.toKilo(figures.soldWh()) + " kWh sold, "
+                + Units.toKilo(figures.curtailedWh()) + " kWh curtailed");
+        out.println("Wrote fills.csv (" + rowCount + " rows) and settlement.csv to " + outputDirectory);
+        fleet.getViolations().listExamples().forEach(example -> out.println("violation: " + example));
+        return fleet.getViolations().getTotalCount() == 0 ? Main.EXIT_SUCCESS : Main.EXIT_FAILED_CHECK;
+    }
+
+    private static long toMillisOrMaximum(@Nullable OffsetDateTime time) {
+        return time == null ? Long.MAX_VALUE : time.toInstant().toEpochMilli();
+    }
+}

@@ -1,0 +1,31 @@
+package org.gridmarket.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.gridmarket.simulation.fleet.ResultMerger;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code merge} command. */
+@Command(name = "merge", description = "Combines the result files of the partitions of a fleet.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class MergeCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "RESULTS", arity = "1..*", description = "The output directory of each partition.")
+    private List<Path> inputDirectories;
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Receives fills.csv and settlement.csv.")
+    private Path outputDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        ResultMerger.mergeResults(inputDirectories, outputDirectory);
+        return Main.EXIT_SUCCESS;
+    }
+}

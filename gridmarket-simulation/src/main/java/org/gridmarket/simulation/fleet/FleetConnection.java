@@ -1,0 +1,192 @@
+package org.gridmarket.simulation.fleet;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.CommandRequest;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventListener;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.EventSubscription;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.MarketClock;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.audit.EventAudit;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.scenario.OrderRow;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.simulation.statistics.EventTotals;
+import org.gridmarket.simulation.statistics.SlotGrid;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's client: its markets, the cluster's clock, its events, and the first asynchronous failure. */
+final class FleetConnection implements AutoCloseable {
+    /** The real time between two checks of the clock for input that is due. */
+    static final long POLL_MILLIS = 2;
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
+    private static final long CLOCK_REFRESH_NANOS = 1_000_000_000;
+
+    private final Partition partition;
+    private final RoutingTable routing;
+    private final List<String> feederIds;
+    private final GridClient client;
+    private final EventTotals totals;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final Violations violations = new Violations();
+    private final EventAudit audit = new EventAudit(violations);
+    private volatile boolean closed;
+    private volatile MarketClock clock;
+    private CompletableFuture<?> clockRequest = CompletableFuture.completedFuture(null);
+    private long clockRequestNanos = System.nanoTime();
+    private @Nullable EventSubscription subscription;
+
+    FleetConnection(ClusterFile cluster, Scenario scenario, Partition partition) {
+        this.partition = partition;
+        try (GridClient probe = GridClient.create(ClientOptions.of(cluster).withTimeout(CONNECT_TIMEOUT))) {
+            routing = Futures.await(probe.getQueries().getRoutingTable());
+            clock = Futures.await(probe.getQueries().getClock());
+        }
+        for (NetworkNode node : scenario.getNetwork().getNodes()) {
+            if (!routing.markets().containsKey(node.id())) {
+                throw new InvalidInputException(
+                        "network.csv: node_id '" + node.id() + "' has no market in the cluster");
+            }
+        }
+        feederIds = scenario.getNetwork().getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.FEEDER && ownsMarket(node.id()))
+                .map(NetworkNode::id)
+                .toList();
+        totals = new EventTotals(SlotGrid.startingAt(
+                scenario.getStartMillis(), scenario.getParameters().getSlotMillis()));
+        client = GridClient.create(ClientOptions.of(cluster).withTimeout(OUTAGE_TIMEOUT));
+    }
+
+    GridClient getClient() {
+        return client;
+    }
+
+    boolean ownsMarket(String marketId) {
+        return partition.containsShard(routing.getShardId(marketId));
+    }
+
+    List<String> getFeederIds() {
+        return feederIds;
+    }
+
+    /** Returns the shards whose events this partition receives. */
+    Set<Integer> listShardIds() {
+        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
+        return partition.count() == 1
+                ? table.shards().keySet()
+                : feederIds.stream().map(table::getShardId).collect(Collectors.toSet());
+    }
+
+    /** Returns the market time, and requests a new reading once a second. Only the fleet's thread may call it. */
+    long pollClock() {
+        rethrowFailure();
+        if (clockRequest.isDone() && System.nanoTime() - clockRequestNanos > CLOCK_REFRESH_NANOS) {
+            clockRequestNanos = System.nanoTime();
+            clockRequest = client.getQueries().getClock().thenAccept(reading -> clock = reading);
+        }
+        return clock.getMarketMillis();
+    }
+
+    /** Subscribes to all events of the partition, and returns once {@code listener} has received the past ones. */
+    void subscribeEvents(EventListener listener) {
+        if (feederIds.isEmpty()) {
+            return;
+        }
+        subscription = client.subscribeEvents(
+                EventSelection.FROM_START.withFeeders(partition.count() == 1 ? List.of() : feederIds),
+                (shardId, event) -> {
+                    synchronized (totals) {
+                        totals.add(event);
+                        audit.accept(event);
+                    }
+                    listener.onEvent(shardId, event);
+                });
+        watchForFailure(subscription.getCompletion());
+        Map<Integer, Long> positionsByShardId = new HashMap<>();
+        for (int shardId : listShardIds()) {
+            positionsByShardId.put(
+                    shardId,
+                    Futures.await(client.getQueries().getShard(shardId)).historyPosition());
+        }
+        awaitEvents(positionsByShardId);
+    }
+
+    void awaitEvents(Map<Integer, Long> positionsByShardId) {
+        if (subscription != null) {
+            Futures.await(subscription.awaitPositions(positionsByShardId));
+        }
+    }
+
+    /** Sends a command after the device's earlier ones. It blocks while the client has too many pending. */
+    void sendCommand(OrderRow row, String feederId, Consumer<CommandResult> callback) throws InterruptedException {
+        client.awaitCapacity();
+        CommandRequest request = new CommandRequest(row.deviceId(), row.action(), row.orderId(), row.terms());
+        watchForFailure(client.submitNext(request, feederId).thenAccept(callback));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback stores the failure.
+    void watchForFailure(CompletableFuture<?> future) {
+        future.whenComplete((result, exception) -> {
+            if (exception != null) {
+                recordFailure(Futures.unwrap(exception));
+            }
+        });
+    }
+
+    /** Stores the first failure. Those that {@link #close} causes are ignored. */
+    void recordFailure(Throwable exception) {
+        if (!closed) {
+            failure.compareAndSet(null, exception);
+        }
+    }
+
+    void rethrowFailure() {
+        Throwable exception = failure.get();
+        if (exception != null) {
+            Throwables.throwIfUnchecked(exception);
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    Violations getViolations() {
+        return violations;
+    }
+
+    FleetFigures getFigures() {
+        synchronized (totals) {
+            return new FleetFigures(
+                    clock.getMarketMillis(),
+                    totals.getCommandCount(),
+                    totals.countRefusals(),
+                    totals.getEventCount(),
+                    totals.boughtWh.computeSum(),
+                    totals.soldWh.computeSum(),
+                    totals.curtailedWh.computeSum());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        client.close();
+    }
+}

@@ -1,0 +1,128 @@
+package org.gridmarket.simulation.fleet;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.EventListener;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.scenario.Scenario;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs physical models of a scenario's devices against a cluster, in place of its orders.csv, and sends its supply and
+ * limit events. Use {@link #start} to run it in the background, or the constructor and {@link #runUntil} for result
+ * files. The other methods may be called from any thread.
+ */
+public final class LiveFleet implements Fleet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LiveFleet.class);
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long WIND_DROP_DURATION_MILLIS = 6 * 3_600_000;
+    private static final long HERD_DURATION_MILLIS = 2 * 3_600_000;
+
+    private final FleetConnection connection;
+    private final OperationSender operations;
+    private final DevicePopulation population;
+    private final long supplyEndMillis;
+    private final AtomicLong windDropMillis = new AtomicLong(NEVER);
+    private final AtomicLong herdMillis = new AtomicLong(NEVER);
+    private final Thread backgroundThread = new Thread(this::runInBackground, "live-fleet");
+
+    public LiveFleet(ClusterFile cluster, Scenario scenario, LiveFleetOptions options) {
+        supplyEndMillis = scenario.getEndMillis();
+        connection = new FleetConnection(cluster, scenario, options.partition());
+        operations = new OperationSender(connection, scenario, reason -> LOGGER.warn("skipped a row: {}", reason));
+        population = new DevicePopulation(connection, scenario, options);
+    }
+
+    /** Starts a fleet on its own thread. It trades until it is closed or the scenario's supply ends. */
+    public static LiveFleet start(ClusterFile cluster, Scenario scenario, LiveFleetOptions options) {
+        LiveFleet fleet = new LiveFleet(cluster, scenario, options);
+        fleet.backgroundThread.setDaemon(true);
+        fleet.backgroundThread.start();
+        return fleet;
+    }
+
+    private void runInBackground() {
+        try {
+            tradeUntil(supplyEndMillis, (shardId, event) -> {});
+        } catch (InterruptedException | RuntimeException exception) {
+            connection.recordFailure(exception);
+        }
+    }
+
+    @Override
+    public long runUntil(long untilMillis, Path outputDirectory) throws InterruptedException {
+        try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
+            tradeUntil(Math.min(untilMillis, supplyEndMillis), recorder::addEvent);
+            return recorder.writeFiles(connection);
+        }
+    }
+
+    private void tradeUntil(long endMillis, EventListener listener) throws InterruptedException {
+        connection.watchForFailure(connection
+                .getClient()
+                .subscribeQuotes(connection.getFeederIds(), population::applyQuote)
+                .getCompletion());
+        connection.subscribeEvents((shardId, event) -> {
+            population.applyEvent(event);
+            listener.onEvent(shardId, event);
+        });
+        for (long nowMillis = connection.pollClock(); nowMillis < endMillis; nowMillis = connection.pollClock()) {
+            operations.sendDueOperations(nowMillis);
+            if (clearIfDue(windDropMillis, nowMillis)) {
+                operations.startWindDrop(new WindDrop(nowMillis + WIND_DROP_DURATION_MILLIS), nowMillis);
+            }
+            if (clearIfDue(herdMillis, nowMillis)) {
+                population.startHerd(nowMillis + HERD_DURATION_MILLIS);
+            }
+            population.sendDueCommands(nowMillis);
+            Thread.sleep(FleetConnection.POLL_MILLIS);
+        }
+        operations.awaitCommits();
+    }
+
+    private static boolean clearIfDue(AtomicLong triggerMillis, long nowMillis) {
+        return triggerMillis.getAndUpdate(millis -> millis <= nowMillis ? NEVER : millis) <= nowMillis;
+    }
+
+    /** Removes nine tenths of the cheapest tranche of supply for the next six hours. */
+    public void triggerWindDrop() {
+        scheduleWindDrop(0);
+    }
+
+    public void scheduleWindDrop(long marketMillis) {
+        windDropMillis.set(marketMillis);
+    }
+
+    /** Makes all devices plan at once, and buy all that they can store in the next two hours at any price. */
+    public void triggerHerd() {
+        scheduleHerd(0);
+    }
+
+    public void scheduleHerd(long marketMillis) {
+        herdMillis.set(marketMillis);
+    }
+
+    /** Returns the totals so far, or throws the failure that has stopped a fleet in the background. */
+    @Override
+    public FleetFigures getFigures() {
+        if (backgroundThread.getState() == Thread.State.TERMINATED) {
+            connection.rethrowFailure();
+        }
+        return connection.getFigures();
+    }
+
+    @Override
+    public Violations getViolations() {
+        return connection.getViolations();
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+        backgroundThread.interrupt();
+        Uninterruptibles.joinUninterruptibly(backgroundThread);
+    }
+}

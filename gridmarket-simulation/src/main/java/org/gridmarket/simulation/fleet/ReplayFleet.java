@@ -1,0 +1,152 @@
+package org.gridmarket.simulation.fleet;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.scenario.Cursor;
+import org.gridmarket.scenario.OrderRow;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.simulation.SkippedRows;
+
+/**
+ * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state between
+ * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
+ */
+public final class ReplayFleet implements Fleet {
+    private final Scenario scenario;
+    private final Consumer<String> skippedRows;
+    private final FleetConnection connection;
+    private final OperationSender operations;
+    private final Map<String, String> feederIdsByDeviceId = new Object2ObjectOpenHashMap<>();
+    private final LongAccumulator maxLagMillis = new LongAccumulator(Math::max, 0);
+
+    /** Counts the commands decided before this run, by {@link #computeKey}. */
+    private final Long2IntOpenHashMap earlierCommandCounts = new Long2IntOpenHashMap();
+
+    private boolean hasReadHistory;
+
+    /** Connects. {@code skippedRows} receives, on any thread, the reason for each row that no market decides. */
+    public ReplayFleet(ClusterFile cluster, Scenario scenario, Partition partition, Consumer<String> skippedRows) {
+        this.scenario = scenario;
+        this.skippedRows = skippedRows;
+        // The network's instance of each id is stored, not one copy per device.
+        scenario.forEachDevice(device -> feederIdsByDeviceId.put(
+                device.id(), scenario.getNetwork().getNode(device.feederId()).id()));
+        connection = new FleetConnection(cluster, scenario, partition);
+        operations = new OperationSender(connection, scenario, skippedRows);
+    }
+
+    @Override
+    public long runUntil(long untilMillis, Path outputDirectory) throws InterruptedException {
+        try (Cursor<OrderRow> orders = scenario.openOrders(skippedRows);
+                ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
+            operations.sendDueOperations(Math.min(untilMillis, connection.pollClock()));
+            connection.subscribeEvents((shardId, event) -> {
+                countEarlierCommand(event);
+                recorder.addEvent(shardId, event);
+            });
+            synchronized (this) {
+                hasReadHistory = true;
+            }
+            operations.awaitCommits();
+            long lastOrderMillis = sendOrders(orders, untilMillis);
+            waitUntil(
+                    Math.min(untilMillis, Math.max(lastOrderMillis, operations.getLastOperationMillis())), untilMillis);
+            operations.awaitCommits();
+            return recorder.writeFiles(connection);
+        }
+    }
+
+    /** Sends the rows up to {@code untilMillis}, and returns the last time at which a row that it read matters. */
+    private long sendOrders(Cursor<OrderRow> orders, long untilMillis) throws InterruptedException {
+        long supplyEndMillis = scenario.getEndMillis();
+        long endMillis = 0;
+        for (OrderRow row = orders.readNext(); row != null; row = orders.readNext()) {
+            long deadlineMillis = row.terms() == null ? 0 : row.terms().deadlineMillis();
+            endMillis = Math.max(endMillis, Math.max(row.timeMillis(), Math.min(deadlineMillis, supplyEndMillis)));
+            if (row.timeMillis() > untilMillis) {
+                break;
+            }
+            waitUntil(row.timeMillis(), untilMillis);
+            sendOrder(row);
+        }
+        return endMillis;
+    }
+
+    private void waitUntil(long timeMillis, long untilMillis) throws InterruptedException {
+        while (true) {
+            long nowMillis = connection.pollClock();
+            operations.sendDueOperations(Math.min(nowMillis, untilMillis));
+            if (nowMillis >= timeMillis) {
+                return;
+            }
+            Thread.sleep(FleetConnection.POLL_MILLIS);
+        }
+    }
+
+    private void sendOrder(OrderRow row) throws InterruptedException {
+        String feederId = feederIdsByDeviceId.get(row.deviceId());
+        if (feederId == null) {
+            skippedRows.accept(SkippedRows.describeUnknownDevice(row));
+        } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
+            connection.sendCommand(row, feederId, result -> handleResult(row, result));
+        }
+    }
+
+    private void handleResult(OrderRow row, CommandResult result) {
+        if (result instanceof CommandResult.Decided decided) {
+            maxLagMillis.accumulate(decided.event().getTimeMillis() - row.timeMillis());
+        } else if (result instanceof CommandResult.Failed failed) {
+            throw failed.exception();
+        } else {
+            skippedRows.accept(
+                    "order '" + row.orderId() + "' of device '" + row.deviceId() + "': the cluster answered " + result);
+        }
+    }
+
+    private synchronized void countEarlierCommand(DeviceEvent event) {
+        Command command = event.getCommand();
+        if (!hasReadHistory && command != null) {
+            earlierCommandCounts.addTo(computeKey(command), 1);
+        }
+    }
+
+    /** Matches by content, not by sequence, because another client may have used the device's sequences too. */
+    private boolean matchEarlierCommand(OrderRow row) {
+        long key = computeKey(row.toCommand(1));
+        return earlierCommandCounts.containsKey(key) && earlierCommandCounts.addTo(key, -1) > 0;
+    }
+
+    private static long computeKey(Command command) {
+        return Hashing.combine(Hashing.hashText(command.deviceId()), command.computeFingerprint());
+    }
+
+    @Override
+    public FleetFigures getFigures() {
+        return connection.getFigures();
+    }
+
+    /** Returns the longest market time from a row's time to its decision in this run. */
+    public long getMaxLagMillis() {
+        return maxLagMillis.get();
+    }
+
+    @Override
+    public Violations getViolations() {
+        return connection.getViolations();
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+}

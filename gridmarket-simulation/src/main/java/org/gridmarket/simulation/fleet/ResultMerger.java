@@ -1,0 +1,147 @@
+package org.gridmarket.simulation.fleet;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.scenario.Cursor;
+import org.gridmarket.scenario.MergingCursor;
+import org.gridmarket.scenario.TemporaryDirectory;
+import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.ProblemHandler;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the result files of a fleet's partitions into the files that a single fleet would have written. */
+public final class ResultMerger {
+    private static final List<String> SETTLEMENT_COLUMNS = List.of(
+            "slot_start", "node_id", "charged_gbp", "paid_to_devices_gbp", "paid_to_supply_gbp", "congestion_rent_gbp");
+
+    /** The fixed-width time and the device id, by which fills.csv is sorted. An id holds no line break. */
+    private static final Pattern SORT_KEY = Pattern.compile("[-0-9T:.Z]{24},(?:(?:\"[^\"]*+\")++|[^,]++)");
+
+    private record FillLine(FillsReader reader, String sortKey, String text) {}
+
+    private ResultMerger() {}
+
+    public static void mergeResults(List<Path> inputDirectories, Path outputDirectory) throws IOException {
+        List<SettlementRow> settlement = new ArrayList<>();
+        List<FillsReader> readers = new ArrayList<>();
+        try {
+            for (Path directory : inputDirectories) {
+                CsvTable.read(
+                        directory.resolve(SettlementWriter.FILE_NAME),
+                        SETTLEMENT_COLUMNS,
+                        ProblemHandler.THROWING,
+                        row -> settlement.add(parseSettlementRow(row)));
+                readers.add(new FillsReader(directory.resolve(FillsWriter.FILE_NAME)));
+            }
+            mergeFills(readers, outputDirectory);
+        } finally {
+            readers.forEach(Cursor::close);
+        }
+        SettlementWriter.write(outputDirectory, settlement);
+    }
+
+    private static SettlementRow parseSettlementRow(CsvTable row) {
+        long[] amounts = SETTLEMENT_COLUMNS.stream()
+                .skip(2)
+                .mapToLong(column -> row.getNumber(column, ResultMerger::toAmount))
+                .toArray();
+        return new SettlementRow(
+                row.getTime("slot_start"),
+                row.getId("node_id"),
+                new Money(amounts[0], amounts[1], amounts[2], amounts[3]));
+    }
+
+    private static long toAmount(BigDecimal pounds) {
+        try {
+            return pounds.scaleByPowerOfTen(Units.toPounds(1).scale()).longValueExact();
+        } catch (ArithmeticException exception) {
+            throw new InvalidInputException("amount " + pounds + " is out of range or has over 8 decimals", exception);
+        }
+    }
+
+    private static void mergeFills(List<FillsReader> readers, Path outputDirectory) throws IOException {
+        try (TemporaryDirectory staging = new TemporaryDirectory(outputDirectory)) {
+            try (Writer writer =
+                    Files.newBufferedWriter(staging.getPath().resolve(FillsWriter.FILE_NAME), ISO_8859_1)) {
+                writer.write(readers.get(0).header + "\n");
+                Cursor<FillLine> lines = new MergingCursor<FillLine>(readers, Comparator.comparing(FillLine::sortKey));
+                FillLine previous = null;
+                for (FillLine line = lines.readNext(); line != null; line = lines.readNext()) {
+                    if (previous != null
+                            && previous.sortKey().equals(line.sortKey())
+                            && !previous.reader().equals(line.reader())) {
+                        throw new InvalidInputException(previous.reader().file + " and " + line.reader().file
+                                + " both have rows for '" + line.sortKey() + "'; the partitions overlap");
+                    }
+                    writer.write(line.text() + "\n");
+                    previous = line;
+                }
+            }
+            staging.publishFile(FillsWriter.FILE_NAME);
+        }
+    }
+
+    /** Reads lines as ISO 8859-1, which preserves their bytes and sorts them as bytes. */
+    private static final class FillsReader implements Cursor<FillLine> {
+        private final Path file;
+        private final BufferedReader reader;
+        private final String header;
+        private long rowNumber = 1;
+
+        FillsReader(Path file) throws IOException {
+            if (!Files.isRegularFile(file) || Files.size(file) == 0) {
+                throw new InvalidInputException(file + " is missing or empty");
+            }
+            this.file = file;
+            reader = Files.newBufferedReader(file, ISO_8859_1);
+            header = reader.readLine();
+        }
+
+        @Override
+        public @Nullable FillLine readNext() {
+            try {
+                String text = reader.readLine();
+                return text == null ? null : parseLine(text);
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+
+        private FillLine parseLine(String text) {
+            rowNumber++;
+            Matcher matcher = SORT_KEY.matcher(text);
+            if (!matcher.lookingAt()) {
+                throw new InvalidInputException(file + ", row " + rowNumber + ": '" + text
+                        + "' does not start with a time and a device_id as fleet writes them");
+            }
+            return new FillLine(this, matcher.group(), text);
+        }
+
+        @Override
+        public void close() {
+            try {
+                reader.close();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package org.gridmarket.simulation.fleet;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.Settlement;
+import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.scenario.result.FillSink;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes fills.csv from received events and settlement.csv from the cluster, for exactly the same events, while the
+ * markets keep trading. Each shard reports the history position that its settlement covers. Events that arrive during
+ * that request are held until the position is known.
+ */
+final class ResultRecorder implements AutoCloseable {
+    /** Shards that answer further apart than this may have passed headroom between them in the meantime. */
+    private static final long MAX_READ_NANOS = 250_000_000;
+
+    private static final int MAX_SLOW_READ_COUNT = 2;
+
+    private record HeldEvent(int shardId, DecodedEvent event) {}
+
+    private final Path outputDirectory;
+    private final FillsWriter fills;
+    private final FillSink sink;
+    private final Map<Integer, Long> lastPositionsByShardId = new HashMap<>();
+    private final List<HeldEvent> heldEvents = new ArrayList<>();
+    private boolean holdsEvents;
+    private @Nullable Settlement settlement;
+
+    ResultRecorder(Path outputDirectory) {
+        this.outputDirectory = outputDirectory;
+        fills = new FillsWriter(outputDirectory);
+        sink = fills.createSink();
+    }
+
+    synchronized void addEvent(int shardId, DecodedEvent event) {
+        if (holdsEvents) {
+            heldEvents.add(new HeldEvent(shardId, event));
+        } else if (settlement == null || covers(settlement, shardId, event.getPosition())) {
+            lastPositionsByShardId.put(shardId, event.getPosition());
+            sink.addEvent(event);
+        }
+    }
+
+    /** Waits for the pending commands, writes both files and returns the row count of fills.csv. */
+    long writeFiles(FleetConnection connection) throws InterruptedException {
+        connection.getClient().awaitIdle();
+        connection.rethrowFailure();
+        synchronized (this) {
+            holdsEvents = true;
+        }
+        Settlement result = readSettlement(connection);
+        releaseEvents(result);
+        connection.awaitEvents(result.positionsByShardId());
+        long rowCount = fills.finish();
+        SettlementWriter.write(outputDirectory, result.rows());
+        return rowCount;
+    }
+
+    private Settlement readSettlement(FleetConnection connection) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            long startNanos = System.nanoTime();
+            Settlement result =
+                    Futures.await(connection.getClient().getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS));
+            boolean isSimultaneous = System.nanoTime() - startNanos <= MAX_READ_NANOS;
+            if (coversRecordedEvents(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
+                return result;
+            }
+            Thread.sleep(FleetConnection.POLL_MILLIS);
+        }
+    }
+
+    /** Returns false for the stale answer of a leader that has been replaced. */
+    private synchronized boolean coversRecordedEvents(Settlement result) {
+        return result.positionsByShardId().keySet().stream()
+                .allMatch(shardId -> covers(result, shardId, lastPositionsByShardId.getOrDefault(shardId, -1L)));
+    }
+
+    private synchronized void releaseEvents(Settlement result) {
+        settlement = result;
+        holdsEvents = false;
+        heldEvents.forEach(held -> addEvent(held.shardId(), held.event()));
+        heldEvents.clear();
+    }
+
+    private static boolean covers(Settlement settlement, int shardId, long position) {
+        return position < settlement.positionsByShardId().getOrDefault(shardId, 0L);
+    }
+
+    @Override
+    public void close() {
+        fills.close();
+    }
+}

@@ -1,0 +1,37 @@
+package org.gridmarket.simulation.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gridmarket.core.market.Operation.PublishSupply;
+import org.gridmarket.core.market.Operation.SetLimit;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
+
+class OperationCoalescerTest {
+    private final OperationCoalescer coalescer = new OperationCoalescer();
+
+    private static SlotSupply createSlot(long startMillis, int price) {
+        return new SlotSupply(startMillis, List.of(new Tranche(price, 1000)));
+    }
+
+    @Test
+    void keepsTheLatestSupplyOfEachSlotThatHasNotClosed() {
+        coalescer.addOperation(
+                new PublishSupply("gsp", List.of(createSlot(0, 1), createSlot(10, 1), createSlot(20, 1))));
+        coalescer.addOperation(new PublishSupply("gsp", List.of(createSlot(20, 2))));
+
+        assertThat(coalescer.listOperations(10))
+                .containsExactly(new PublishSupply("gsp", List.of(createSlot(10, 1), createSlot(20, 2))));
+    }
+
+    @Test
+    void removesTheSupersededPartOfALimit() {
+        coalescer.addOperation(new SetLimit("feeder", 0, 30, 1, 1));
+        coalescer.addOperation(new SetLimit("feeder", 10, 20, 2, 2));
+
+        assertThat(coalescer.listOperations(10))
+                .containsExactly(new SetLimit("feeder", 10, 20, 2, 2), new SetLimit("feeder", 20, 30, 1, 1));
+    }
+}
