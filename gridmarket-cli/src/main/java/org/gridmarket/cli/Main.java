@@ -12,6 +12,8 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            ReplayCommand.class,
+            AuditCommand.class,
             CommandLine.HelpCommand.class,
             GenerateCommand.class,
             ValidateCommand.class,

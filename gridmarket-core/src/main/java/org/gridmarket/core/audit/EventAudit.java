@@ -12,7 +12,8 @@ import org.gridmarket.core.order.FillKind;
  * the first, and is not thread-safe.
  */
 public final class EventAudit {
-    private static final int MAX_QUOTE_AGE_MILLIS = 1000;
+    public static final int MAX_QUOTE_AGE_MILLIS = 1000;
+
     private static final long MILLIS_PER_HOUR = 3_600_000;
 
     private final Violations violations;

@@ -90,15 +90,28 @@ public final class FlowAudit {
             getNode(limit.marketId()).capacity.requestLimit(limit);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             baseLoad.loads().forEach(getNode(baseLoad.marketId()).capacity::requestBaseLoad);
-        } else if (operation instanceof Operation.OpenMarket market && !getNode(market.marketId()).open) {
-            Node node = getNode(market.marketId());
-            node.open = true;
+        } else if (operation instanceof Operation.OpenMarket market) {
+            openMarket(getNode(market.marketId()));
+        }
+    }
+
+    /** The base load of a market that joins a tree with trades stays pending, because its ancestors must make room. */
+    private static void openMarket(Node node) {
+        Node root = node;
+        while (root.parent != null) {
+            root = root.parent;
+        }
+        if (!node.open && root.flowsBySlot.isEmpty()) {
             node.capacity.markEffective(0);
         }
+        node.open = true;
     }
 
     /** Holds a market to its claim, made at {@code marketMillis}, that none of its changes is pending. */
     public void markEffective(String nodeId, long marketMillis) {
+        if (!getNode(nodeId).open) {
+            return;
+        }
         // A curtailment starts on the next whole second.
         long fromMillis = (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
         getNode(nodeId).capacity.markEffective(fromMillis);

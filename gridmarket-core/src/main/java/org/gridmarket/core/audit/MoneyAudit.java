@@ -53,6 +53,15 @@ public final class MoneyAudit {
         }
     }
 
+    /** Receives the totals of the postings that were made before the audit starts. */
+    public void addOpeningBalance(SettlementRow row) {
+        Accounts accounts = getAccounts(getLedger(row.nodeId()), row.slotStartMillis());
+        accounts.charged += row.money().charged();
+        accounts.paidToDevices += row.money().paidToDevices();
+        accounts.paidToSupply += row.money().paidToSupply();
+        accounts.rent += row.money().rent();
+    }
+
     public void accept(Posting posting) {
         List<Long2ObjectMap<Accounts>> path = pathsByNodeId.get(posting.feederId());
         if (path == null || path.size() != posting.rentByDepth().size()) {

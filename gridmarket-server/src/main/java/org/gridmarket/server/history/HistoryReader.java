@@ -65,6 +65,13 @@ public final class HistoryReader implements Closeable {
         }
     }
 
+    /** Returns a view of up to {@code length} unverified bytes. There are fewer at the end of a segment. */
+    public ByteBuffer readBytes(long position, int length) throws IOException {
+        int availableBytes = (int) Math.min(length, history.getSegment(position).endPosition() - position);
+        loadWindow(position, availableBytes);
+        return window.slice(recordOffset, availableBytes);
+    }
+
     public RecordKind getKind() {
         return KINDS[window.get(recordOffset + RecordLayout.KIND_AND_LENGTH_OFFSET)];
     }

@@ -5,5 +5,7 @@ public enum RecordKind {
     /** An encoded device event. It links to the device's previous event. */
     EVENT,
     /** The settlement rows of one closed slot. It links to the previous settlement record. */
-    SETTLEMENT
+    SETTLEMENT,
+    /** An encoded operation, from which an audit learns the network once the log no longer has it. It has no link. */
+    OPERATION
 }

@@ -43,10 +43,7 @@ public final class SettlementHistory {
                     position != DeviceEvent.NO_POSITION && rowCount <= rowLimit;
                     position = reader.getPreviousPosition()) {
                 reader.seek(position);
-                SettledSlot slot = SettledSlot.parser()
-                        .parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-                List<SettlementRow> rows =
-                        slot.getRowsList().stream().map(MarketViewCodec::decode).toList();
+                List<SettlementRow> rows = readRows(reader);
                 long slotStartMillis = rows.get(0).slotStartMillis();
                 if (slotStartMillis < fromMillis) {
                     break;
@@ -59,5 +56,12 @@ public final class SettlementHistory {
         }
         Collections.reverse(slots);
         return slots.stream().flatMap(Collection::stream).toList();
+    }
+
+    /** Decodes the settlement record that {@code reader} is at. */
+    public static List<SettlementRow> readRows(HistoryReader reader) throws IOException {
+        SettledSlot slot =
+                SettledSlot.parser().parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+        return slot.getRowsList().stream().map(MarketViewCodec::decode).toList();
     }
 }

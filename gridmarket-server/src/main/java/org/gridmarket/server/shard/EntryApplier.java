@@ -32,7 +32,6 @@ public final class EntryApplier {
             .setLastSettlementPosition(DeviceEvent.NO_POSITION)
             .build();
 
-    private final ShardObserver observer;
     private final OutputCollector output;
     private final InputGuard guard;
     private final MarketShard markets;
@@ -46,7 +45,7 @@ public final class EntryApplier {
             SkippedInputs skippedInputs,
             ShardObserver observer) {
         header.getSkippedInputs().getInputsList().forEach(skippedInputs::add);
-        this.observer = observer;
+
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
@@ -91,6 +90,7 @@ public final class EntryApplier {
         return new ShardView(
                 markets.getQueries(),
                 monotonicMillis,
+                tickCount,
                 output.getRecords().getEndPosition(),
                 output.getLastSettlementPosition(),
                 output.getSettledBeforeMillis());
@@ -116,15 +116,17 @@ public final class EntryApplier {
         }
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
         entry.getOperationBatchesList().forEach(batch -> operationResults.add(applyOperations(batch)));
-        if (entry.getTick() && guard.admitNext()) {
+        boolean isTick = entry.getTick() && guard.admitNext();
+        if (isTick) {
             markets.tick();
+            tickCount++;
         }
         long commandStartNanos = System.nanoTime();
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;
         output.finishEntry();
-        boolean isCheckpoint = entry.getTick() && ++tickCount % TICKS_PER_CHECKPOINT == 0;
+        boolean isCheckpoint = isTick && tickCount % TICKS_PER_CHECKPOINT == 0;
         StateHash stateHash = isCheckpoint ? computeStateHash(index) : null;
         return new EntryOutcome(
                 output.getRecords(), output.getMessages(), operationResults, batchOutcomes, stateHash, commandNanos);
@@ -139,7 +141,7 @@ public final class EntryApplier {
             try {
                 Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
                 markets.apply(operation);
-                observer.onOperation(operation);
+                output.onOperation(operation, bytes);
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {
                 return result.setError(String.valueOf(exception.getMessage())).build();
             }

@@ -1,5 +1,6 @@
 package org.gridmarket.server.shard;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardOutput;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
@@ -48,6 +50,13 @@ final class OutputCollector implements ShardOutput {
     void startEntry() {
         records.advance();
         messages = new ArrayList<>();
+    }
+
+    void onOperation(Operation operation, ByteString encoding) {
+        observer.onOperation(operation);
+        if (!(operation instanceof Operation.EnrolDevices)) {
+            records.append(RecordKind.OPERATION, DeviceEvent.NO_POSITION, encoding.toByteArray(), encoding.size());
+        }
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 public record ShardView(
         ShardQueries queries,
         long monotonicMillis,
+        long tickCount,
         long historyPosition,
         long lastSettlementPosition,
         long settledBeforeMillis) {

@@ -1,0 +1,50 @@
+package org.gridmarket.cli;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Locale;
+import org.gridmarket.server.audit.Replay;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code replay} command. */
+@Command(name = "replay", description = "Recomputes fills.csv and settlement.csv from a stopped cluster's logs.")
+final class ReplayCommand implements Runnable {
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "D",
+            description = "The directory that holds the data of all nodes.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "O",
+            description = "The directory for both files.")
+    private Path outputDirectory = Path.of("");
+
+    @Override
+    public void run() {
+        Replay.Summary summary = Replay.writeResults(dataDirectory, outputDirectory);
+        PrintWriter output = spec.commandLine().getOut();
+        output.printf(
+                Locale.ROOT,
+                "Replayed %,d commands on %,d shards, and wrote %,d schedule changes to %s%n",
+                summary.commandCount(),
+                summary.shardCount(),
+                summary.fillCount(),
+                outputDirectory);
+        if (summary.recomputedFromMillis() > 0) {
+            output.printf(
+                    "Some logs start at %s. Earlier rows come from the event history.%n",
+                    Instant.ofEpochMilli(summary.recomputedFromMillis()));
+        }
+    }
+}

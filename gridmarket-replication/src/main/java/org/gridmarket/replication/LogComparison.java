@@ -1,0 +1,81 @@
+package org.gridmarket.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.gridmarket.replication.storage.CorruptDataException;
+import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.StoredSnapshot;
+
+/** Compares the retained entries of a stopped group's replicas. It keeps 8 bytes per entry and replica in memory. */
+public final class LogComparison {
+    private LogComparison() {}
+
+    /** One replica's log. A digest holds the entry's term in its high half and its checksum in its low half. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record DigestedLog(Path directory, long firstIndex, long[] digests) {
+        long getEndIndex() {
+            return firstIndex + digests.length;
+        }
+
+        long getDigest(long index) {
+            return digests[(int) (index - firstIndex)];
+        }
+    }
+
+    /** Describes each damaged replica, and each pair whose logs differ in more than an uncommitted suffix. */
+    public static List<String> listDisagreements(Collection<Path> replicaDirectories) throws IOException {
+        List<String> disagreements = new ArrayList<>();
+        List<DigestedLog> logs = new ArrayList<>();
+        for (Path directory :
+                replicaDirectories.stream().filter(ReplicaStorage::hasReplica).toList()) {
+            try {
+                DigestedLog log = digestLog(directory);
+                for (DigestedLog other : logs) {
+                    findConflict(log, other)
+                            .ifPresent(index -> disagreements.add("the logs in " + other.directory() + " and "
+                                    + directory + " differ at entry " + index));
+                }
+                logs.add(log);
+            } catch (CorruptDataException exception) {
+                disagreements.add("the log in " + directory + " is damaged: " + exception.getMessage());
+            }
+        }
+        return disagreements;
+    }
+
+    private static DigestedLog digestLog(Path directory) throws IOException {
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            StoredSnapshot snapshot = storage.snapshots().getLatest();
+            long firstIndex = snapshot == null ? 1 : snapshot.getBaseIndex() + 1;
+            LongStream.Builder digests = LongStream.builder();
+            storage.forEachRecord(firstIndex, record -> {
+                CRC32C crc = new CRC32C();
+                crc.update(record.payload());
+                digests.add(record.position().term() << Integer.SIZE | crc.getValue());
+            });
+            return new DigestedLog(directory, firstIndex, digests.build().toArray());
+        }
+    }
+
+    /** Checks Raft's log matching property: logs with the same term at an index are equal up to that index. */
+    private static OptionalLong findConflict(DigestedLog first, DigestedLog second) {
+        OptionalLong firstDifference = OptionalLong.empty();
+        long endIndex = Math.min(first.getEndIndex(), second.getEndIndex());
+        for (long index = Math.max(first.firstIndex(), second.firstIndex()); index < endIndex; index++) {
+            long differingBits = first.getDigest(index) ^ second.getDigest(index);
+            if (differingBits != 0 && firstDifference.isEmpty()) {
+                firstDifference = OptionalLong.of(index);
+            }
+            if (differingBits >>> Integer.SIZE == 0 && firstDifference.isPresent()) {
+                return firstDifference;
+            }
+        }
+        return OptionalLong.empty();
+    }
+}

@@ -1,0 +1,67 @@
+package org.gridmarket.server.audit;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.server.history.History;
+import org.gridmarket.server.history.HistoryReader;
+import org.gridmarket.server.history.RecordBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one replica's stored history, byte for byte, with the replayed records. The stored history may be shorter,
+ * because a replica can stop before it has applied its log. Only the first difference is reported.
+ */
+final class HistoryComparison implements Closeable {
+    private final Path directory;
+    private final Violations violations;
+    private @Nullable HistoryReader reader;
+    private long storedEndPosition;
+
+    HistoryComparison(Path directory, Violations violations) {
+        this.directory = directory;
+        this.violations = violations;
+        try {
+            History history = new History(directory);
+            reader = HistoryReader.createSequential(history);
+            storedEndPosition = history.getEndPosition();
+        } catch (IOException exception) {
+            violations.add(Check.HISTORY, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    void compare(RecordBuffer records) throws IOException {
+        long startPosition = records.getStartPosition();
+        long length = Math.min(storedEndPosition, records.getEndPosition()) - startPosition;
+        if (reader != null
+                && length > 0
+                && !reader.readBytes(startPosition, (int) length)
+                        .equals(records.getBytes().limit((int) length))) {
+            violations.add(
+                    Check.HISTORY,
+                    directory + " differs from the replayed events in the " + length + " bytes from position "
+                            + startPosition);
+            close();
+        }
+    }
+
+    /** Checks that the replica has stored, and so perhaps sent, no event that the log does not produce. */
+    void checkEnd(long replayedEndPosition) {
+        if (storedEndPosition > replayedEndPosition) {
+            violations.add(
+                    Check.HISTORY,
+                    directory + " ends at position " + storedEndPosition + ", but the log produces only "
+                            + replayedEndPosition + " bytes");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (reader != null) {
+            reader.close();
+            reader = null;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.gridmarket.server.audit;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.scenario.result.FillSink;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.server.shard.EntryOutcome;
+import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.server.shard.SkippedInputs;
+
+/** Recomputes fills.csv and settlement.csv from a stopped cluster's logs. */
+public final class Replay {
+    private Replay() {}
+
+    /**
+     * The size of a replay.
+     *
+     * @param recomputedFromMillis 0 if all logs are whole; otherwise the market time before which some rows were copied
+     *     from the event history, because their log entries have passed the retention
+     */
+    public record Summary(int shardCount, long commandCount, long fillCount, long recomputedFromMillis) {}
+
+    public static Summary writeResults(Path dataDirectory, Path outputDirectory) {
+        List<StoredShard> shards = StoredShard.findAll(dataDirectory);
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        try (FillsWriter fills = new FillsWriter(outputDirectory)) {
+            ThreadLocal<FillSink> sinks = ThreadLocal.withInitial(fills::createSink);
+            List<ShardResult> results;
+            try (var tasks = new ShardTasks<>(shards, threadCount, shard -> replayShard(shard, sinks.get()))) {
+                results = tasks.awaitResults();
+            }
+            SettlementWriter.write(
+                    outputDirectory,
+                    Iterables.concat(results.stream().map(result -> result.rows).toList()));
+            return new Summary(
+                    shards.size(),
+                    results.stream().mapToLong(result -> result.commandCount).sum(),
+                    fills.finish(),
+                    results.stream()
+                            .mapToLong(result -> result.startMillis)
+                            .max()
+                            .orElse(0));
+        }
+    }
+
+    private static ShardResult replayShard(StoredShard shard, FillSink sink) throws IOException {
+        ShardResult result = new ShardResult(shard, sink);
+        ShardView finalView = shard.replay(result, new SkippedInputs());
+        result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+        return result;
+    }
+
+    private static final class ShardResult implements StoredShard.Visitor {
+        private final StoredShard shard;
+        private final FillSink sink;
+        private final List<SettlementRow> rows = new ArrayList<>();
+        private long commandCount;
+        private long startMillis;
+
+        ShardResult(StoredShard shard, FillSink sink) {
+            this.shard = shard;
+            this.sink = sink;
+        }
+
+        @Override
+        public void onStart(long index, ShardView view) throws IOException {
+            startMillis = view.queries().getMarketMillis();
+            HistoryPrefix.read(shard, view.historyPosition(), this);
+        }
+
+        @Override
+        public void onEvent(DeviceEvent event) {
+            sink.addEvent(event);
+        }
+
+        @Override
+        public void onSettled(SettlementRow row) {
+            rows.add(row);
+        }
+
+        @Override
+        public void onEntry(long index, LogEntry entry, EntryOutcome outcome, ShardView view) {
+            commandCount += outcome.getCommandCount();
+        }
+    }
+}

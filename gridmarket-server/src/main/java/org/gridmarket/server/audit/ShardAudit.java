@@ -1,0 +1,203 @@
+package org.gridmarket.server.audit;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.EventAudit;
+import org.gridmarket.core.audit.MoneyAudit;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.CommandOutcome;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.settlement.Posting;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.replication.LogComparison;
+import org.gridmarket.server.shard.EntryOutcome;
+import org.gridmarket.server.shard.ShardObserver;
+import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.server.shard.SkippedInputs;
+
+/** Replays one shard, makes the checks that need no other shard, and passes its flows on to the {@link FlowMerger}. */
+final class ShardAudit implements StoredShard.Visitor {
+    private static final int RETAINED_HASH_COUNT = 64;
+    private static final int MAX_CHANGES_PER_PREFIX_STEP = 10_000;
+
+    private final StoredShard shard;
+    private final Violations violations;
+    private final FlowMerger.Input flowInput;
+    private final EventAudit events;
+    private final MoneyAudit money;
+    private final StampAudit stamps;
+    private final List<HistoryComparison> histories;
+    private final Set<String> changedMarketIds = new HashSet<>();
+    private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
+    private FlowStep step = new FlowStep();
+    private long entryCount;
+    private long tickCount;
+    private long expectedDecisionCount;
+
+    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput) {
+        this.shard = shard;
+        this.violations = violations;
+        this.flowInput = flowInput;
+        this.events = new EventAudit(violations);
+        this.money = new MoneyAudit(violations);
+        this.stamps = new StampAudit(violations);
+        this.histories = shard.replicas().stream()
+                .map(replica -> new HistoryComparison(replica.getHistoryDirectory(), violations))
+                .toList();
+    }
+
+    AuditReport.Totals run() throws IOException {
+        LogComparison.listDisagreements(shard.listLogDirectories())
+                .forEach(description -> violations.add(Check.REPLICA_LOGS, description));
+        SkippedInputs skippedInputs = new SkippedInputs();
+        try {
+            ShardView finalView = shard.replay(this, skippedInputs);
+            money.compare(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+            histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
+        } finally {
+            for (HistoryComparison history : histories) {
+                history.close();
+            }
+        }
+        return new AuditReport.Totals(
+                entryCount,
+                events.getDecisionCount(),
+                events.getEventCount(),
+                skippedInputs.getCount(),
+                events.getMaxQuoteAgeMillis());
+    }
+
+    @Override
+    public void onStart(long index, ShardView view) throws IOException {
+        flowInput.setLogStartMillis(view.queries().getMarketMillis());
+        HistoryPrefix.read(shard, view.historyPosition(), new PrefixObserver());
+        expectedDecisionCount = events.getDecisionCount();
+        view.listOpenSettlement(0, Long.MAX_VALUE).forEach(money::addOpeningBalance);
+        tickCount = view.tickCount();
+        finishStep(index, 0);
+    }
+
+    @Override
+    public void onStamp(long term, LogEntry entry) {
+        stamps.acceptEntry(term, entry, tickCount);
+    }
+
+    @Override
+    public void onOperation(Operation operation) {
+        money.apply(operation);
+        if (!(operation instanceof Operation.EnrolDevices)) {
+            step.operations.add(operation);
+        }
+        if (operation instanceof Operation.SetLimit
+                || operation instanceof Operation.SetBaseLoad
+                || operation instanceof Operation.OpenMarket) {
+            changedMarketIds.add(((Operation.OnMarket) operation).marketId());
+        }
+    }
+
+    @Override
+    public void onCommand(Command command, CommandOutcome outcome) {
+        long decisionCount = events.getDecisionCount() - expectedDecisionCount;
+        if (decisionCount != (outcome instanceof CommandOutcome.Decided ? 1 : 0)) {
+            violations.add(
+                    Check.ONE_DECISION, command + " has outcome " + outcome + " and " + decisionCount + " decisions");
+        }
+        expectedDecisionCount = events.getDecisionCount();
+    }
+
+    @Override
+    public void onEvent(DeviceEvent event) {
+        events.accept(event);
+        stamps.acceptEvent(event);
+        money.accept(event);
+        step.addChanges(event);
+    }
+
+    @Override
+    public void onSettled(SettlementRow row) {
+        money.accept(row);
+    }
+
+    @Override
+    public boolean acceptsPostings() {
+        return true;
+    }
+
+    @Override
+    public void onPosting(Posting posting) {
+        money.accept(posting);
+    }
+
+    @Override
+    public void onEntry(long index, LogEntry entry, EntryOutcome outcome, ShardView view) throws IOException {
+        entryCount++;
+        tickCount = view.tickCount();
+        for (HistoryComparison history : histories) {
+            history.compare(outcome.records());
+        }
+        compareStateHash(entry, outcome);
+        entry.getMessageBatchesList()
+                .forEach(batch ->
+                        step.sourceIndexesByShardId.merge(batch.getSourceShardId(), batch.getSourceIndex(), Math::max));
+        if (entry.getTick() && !changedMarketIds.isEmpty()) {
+            for (MarketOverview market : view.queries().listMarkets()) {
+                if (!market.changeStatus().isPending()
+                        && changedMarketIds.remove(market.node().id())) {
+                    step.effectiveMarketIds.add(market.node().id());
+                }
+            }
+        }
+        finishStep(index, view.queries().getMarketMillis());
+    }
+
+    private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
+        StateHash replayedHash = hashesByIndex.get(entry.getStateHash().getIndex());
+        if (replayedHash != null && !replayedHash.equals(entry.getStateHash())) {
+            violations.add(
+                    Check.REPLICA_LOGS,
+                    "after entry " + replayedHash.getIndex() + ", the leader of shard " + shard.shardId()
+                            + " had another state than the replay");
+        }
+        StateHash newHash = outcome.stateHash();
+        if (newHash != null) {
+            hashesByIndex.put(newHash.getIndex(), newHash);
+        }
+        if (hashesByIndex.size() > RETAINED_HASH_COUNT) {
+            hashesByIndex.pollFirstEntry();
+        }
+    }
+
+    private void finishStep(long index, long marketMillis) {
+        step.index = index;
+        step.marketMillis = marketMillis;
+        flowInput.add(step);
+        step = new FlowStep();
+    }
+
+    /** Takes the network, the sequences and the schedules from before the retained log. */
+    private final class PrefixObserver implements ShardObserver {
+        @Override
+        public void onOperation(Operation operation) {
+            ShardAudit.this.onOperation(operation);
+        }
+
+        @Override
+        public void onEvent(DeviceEvent event) {
+            events.accept(event);
+            step.addChanges(event);
+            if (step.getChangeCount() >= MAX_CHANGES_PER_PREFIX_STEP) {
+                finishStep(0, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.gridmarket.server.audit;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.EventAudit;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.protocol.v1.log.LogEntry;
+
+/** Derives the valid quote versions from the log's ticks and stamps, without trusting the age that an event states. */
+final class StampAudit {
+    private final Violations violations;
+    private final NavigableMap<Long, Long> issueMillisByVersion = new TreeMap<>();
+    private long term;
+
+    StampAudit(Violations violations) {
+        this.violations = violations;
+    }
+
+    /** Receives an entry before it is applied. The nth tick of a shard issues quote version n. */
+    void acceptEntry(long entryTerm, LogEntry entry, long earlierTickCount) {
+        long nowMillis = entry.getMonotonicMillis();
+        if (entryTerm != term) {
+            term = entryTerm;
+            issueMillisByVersion.clear();
+        }
+        issueMillisByVersion
+                .values()
+                .removeIf(issueMillis -> nowMillis - issueMillis > EventAudit.MAX_QUOTE_AGE_MILLIS);
+        if (entry.getTick()) {
+            issueMillisByVersion.put(earlierTickCount + 1, nowMillis);
+        }
+    }
+
+    void acceptEvent(DeviceEvent event) {
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            if (event.getChangeKind(index) == FillKind.FILL) {
+                checkQuoteVersion(event);
+                return;
+            }
+        }
+    }
+
+    private void checkQuoteVersion(DeviceEvent event) {
+        Command command = event.getCommand();
+        long version = command == null || command.quoteVersion() == Command.NO_QUOTE
+                ? event.getQuoteVersion()
+                : command.quoteVersion();
+        if (!issueMillisByVersion.containsKey(version)) {
+            violations.add(
+                    Check.QUOTE_AGE,
+                    EventAudit.describeEvent(event) + " filled on quote " + version
+                            + ", but the log's stamps allow only " + issueMillisByVersion.keySet());
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package org.gridmarket.server.audit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.replication.CommittedLog;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.server.shard.EntryApplier;
+import org.gridmarket.server.shard.EntryOutcome;
+import org.gridmarket.server.shard.ShardDirectory;
+import org.gridmarket.server.shard.ShardObserver;
+import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.server.shard.SkippedInputs;
+
+/** The replicas of one shard of a stopped cluster. */
+record StoredShard(int shardId, List<ShardDirectory> replicas) {
+    private static final int MAX_SEARCH_DEPTH = 5;
+
+    /** Follows a replay. */
+    interface Visitor extends ShardObserver {
+        /** Receives the state at which the retained log starts, after entry {@code index}, which may be 0. */
+        default void onStart(long index, ShardView view) throws IOException {}
+
+        /** Receives an entry before it is applied. */
+        default void onStamp(long term, LogEntry entry) {}
+
+        default void onEntry(long index, LogEntry entry, EntryOutcome outcome, ShardView view) throws IOException {}
+    }
+
+    /** Finds the shards of all nodes below {@code dataDirectory}, by ascending id. */
+    static List<StoredShard> findAll(Path dataDirectory) {
+        Map<Integer, List<ShardDirectory>> replicasByShardId = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(dataDirectory, MAX_SEARCH_DEPTH, FileVisitOption.FOLLOW_LINKS)) {
+            paths.filter(StoredShard::isReplicaDirectory)
+                    .sorted()
+                    .forEach(path -> replicasByShardId
+                            .computeIfAbsent(Integer.parseInt(path.getFileName().toString()), id -> new ArrayList<>())
+                            .add(new ShardDirectory(path)));
+        } catch (IOException | UncheckedIOException exception) {
+            throw new InvalidInputException(
+                    "cannot read data directory " + dataDirectory + ": " + exception, exception);
+        }
+        if (replicasByShardId.isEmpty()) {
+            throw new InvalidInputException("data directory " + dataDirectory + " holds no shard");
+        }
+        return replicasByShardId.entrySet().stream()
+                .map(entry -> new StoredShard(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private static boolean isReplicaDirectory(Path path) {
+        Path parent = path.getParent();
+        return parent != null
+                && parent.endsWith(ShardDirectory.PARENT_NAME)
+                && path.getFileName().toString().matches("\\d{1,9}");
+    }
+
+    List<Path> listLogDirectories() {
+        return replicas.stream().map(ShardDirectory::getLogDirectory).toList();
+    }
+
+    /** Applies the whole retained log, and returns the final state. */
+    ShardView replay(Visitor visitor, SkippedInputs skippedInputs) throws IOException {
+        for (ShardDirectory replica : replicas) {
+            skippedInputs.load(replica.getSkippedInputsFile());
+        }
+        try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
+            SnapshotSource baseSnapshot = log.getBaseSnapshot();
+            EntryApplier applier = EntryApplier.load(baseSnapshot, skippedInputs, visitor);
+            visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView());
+            log.forEachEntry((index, term, data) -> {
+                LogEntry entry = EntryApplier.parseEntry(index, data);
+                visitor.onStamp(term, entry);
+                EntryOutcome outcome = applier.apply(index, term, entry);
+                visitor.onEntry(index, entry, outcome, applier.getView());
+            });
+            return applier.getView();
+        }
+    }
+}
