@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
             GenerateCommand.class,
             ValidateCommand.class,
+            ImportCommand.class,
             SimulateCommand.class,
             FleetCommand.class,
             MergeCommand.class,

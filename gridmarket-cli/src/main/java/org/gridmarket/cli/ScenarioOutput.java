@@ -15,6 +15,10 @@ final class ScenarioOutput {
             description = "The scenario directory to write. Scenario files in it are replaced.")
     private Path directory = Path.of("");
 
+    Path getDirectory() {
+        return directory;
+    }
+
     void writeScenario(Scenario scenario) {
         ScenarioWriter.RowCounts counts = ScenarioWriter.write(scenario, directory);
         System.out.printf(

@@ -82,6 +82,10 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
     }
 
+    public static boolean isSameColumn(String firstName, String secondName) {
+        return CsvHeader.normalizeName(firstName).equals(CsvHeader.normalizeName(secondName));
+    }
+
     /** Calls {@code action} on each row, and passes whatever is wrong with the file or a row to {@code problems}. */
     public static void read(Path file, List<String> columns, ProblemHandler problems, Consumer<CsvTable> action) {
         readRows(file, columns, problems, action, true);
@@ -108,6 +112,10 @@ public final class CsvTable implements AutoCloseable {
         }
         checkFieldCount();
         return true;
+    }
+
+    public long getRowNumber() {
+        return rowNumber;
     }
 
     public boolean isEmpty(String column) {

@@ -63,23 +63,9 @@ final class ExistingGrid implements Grid {
         return source.getMarginWatts(nodeId);
     }
 
-    /** A half hour that the source does not list gets the source's last load for the same local time of day. */
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
-        Map<Long, Long> wattsByStart = new HashMap<>();
-        Map<Double, Long> wattsByHour = new HashMap<>();
-        for (BaseLoad load : source.getBaseLoad(nodeId)) {
-            wattsByStart.put(load.startMillis(), load.watts());
-            wattsByHour.put(ScenarioCalendar.toLocalHour(load.startMillis()), load.watts());
-        }
-        return wattsByStart.isEmpty()
-                ? List.of()
-                : calendar.getPeriodStarts()
-                        .mapToObj(millis -> new BaseLoad(
-                                millis,
-                                wattsByStart.getOrDefault(
-                                        millis, wattsByHour.getOrDefault(ScenarioCalendar.toLocalHour(millis), 0L))))
-                        .toList();
+        return LoadShapes.repeatDaily(source.getBaseLoad(nodeId), calendar.getPeriodStarts());
     }
 
     @Override

@@ -1,0 +1,75 @@
+package org.gridmarket.cli;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import org.gridmarket.scenario.importer.network.BaseLoadOptions;
+import org.gridmarket.scenario.importer.network.NetworkImporter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "network",
+        description = "Converts a network model to a capacity tree, base load and devices.",
+        sortOptions = false)
+final class ImportNetworkCommand implements Runnable {
+    @Parameters(paramLabel = "PATH", description = "A pandapower JSON file, or a directory of SimBench CSV tables.")
+    private Path path = Path.of("");
+
+    @Mixin
+    private ScenarioOutput output = new ScenarioOutput();
+
+    @Option(
+            names = "--power-factor",
+            paramLabel = "F",
+            description = "Converts ratings in kVA to limits in kW. Default: ${DEFAULT-VALUE}.")
+    private double powerFactor = NetworkImporter.Options.DEFAULTS.powerFactor();
+
+    @Option(
+            names = "--margin-percent",
+            paramLabel = "N",
+            description = "The share of each limit that stays unsold. Default: ${DEFAULT-VALUE}.")
+    private int marginPercent = NetworkImporter.Options.DEFAULTS.marginPercent();
+
+    @Option(
+            names = "--load-scale",
+            paramLabel = "F",
+            description = "Multiplies inflexible loads. Default: ${DEFAULT-VALUE}.")
+    private double loadScale = BaseLoadOptions.DEFAULTS.loadScale();
+
+    @Option(
+            names = "--generation-scale",
+            paramLabel = "F",
+            description = "Multiplies generators. Default: ${DEFAULT-VALUE}.")
+    private double generationScale = BaseLoadOptions.DEFAULTS.generationScale();
+
+    @Option(
+            names = "--load-profiles",
+            paramLabel = "FILE",
+            description = "A SimBench LoadProfile.csv. Default: a household shape that peaks at the stored power.")
+    private @Nullable Path loadProfiles;
+
+    @Option(
+            names = "--generation-profiles",
+            paramLabel = "FILE",
+            description = "A SimBench RESProfile.csv. Default: a clear day for solar, and constant output otherwise.")
+    private @Nullable Path generationProfiles;
+
+    @Option(
+            names = "--profile-date",
+            paramLabel = "YYYY-MM-DD",
+            description = "The day to take from the profiles. Default: their first.")
+    private @Nullable LocalDate profileDate;
+
+    @Override
+    public void run() {
+        BaseLoadOptions baseLoad =
+                new BaseLoadOptions(loadScale, generationScale, loadProfiles, generationProfiles, profileDate);
+        output.writeScenario(NetworkImporter.importNetwork(
+                path, new NetworkImporter.Options(powerFactor, marginPercent, baseLoad), ImportCommand::printNote));
+        System.out.println("Add supply and orders with: gridmarket generate evening-peak --network "
+                + output.getDirectory() + " --output-directory DIRECTORY");
+    }
+}

@@ -1,0 +1,62 @@
+package org.gridmarket.cli;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.ScenarioWriter;
+import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.scenario.generator.ScenarioCalendar;
+import org.gridmarket.scenario.importer.PriceColumn;
+import org.gridmarket.scenario.importer.PriceImporter;
+import org.gridmarket.scenario.importer.PriceSeries;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "prices", description = "Converts half-hourly prices to a scenario's supply.csv.", sortOptions = false)
+final class ImportPricesCommand implements Runnable {
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A CSV file of prices in pounds per MWh, such as Elexon's system prices.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "SCENARIO",
+            description = "The existing scenario whose supply.csv is replaced.")
+    private Path directory = Path.of("");
+
+    @Option(
+            names = "--price-date",
+            paramLabel = "YYYY-MM-DD",
+            description =
+                    "The day of FILE that falls on the scenario's first day. Default: the same day if FILE has it, or else its first whole day.")
+    private @Nullable LocalDate priceDate;
+
+    @Option(
+            names = "--column",
+            paramLabel = "ROLE=NAME",
+            description = "Names the column for price, start, date or period.")
+    private Map<PriceColumn, String> columns = new HashMap<>();
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "The zone of settlement days and of times without an offset. Default: ${DEFAULT-VALUE}.")
+    private ZoneId zone = ScenarioCalendar.ZONE;
+
+    @Override
+    public void run() {
+        List<TimedOperation> publications = PriceImporter.buildSupply(
+                PriceSeries.read(file, columns, zone), Scenario.open(directory), priceDate, ImportCommand::printNote);
+        ScenarioWriter.writeSupply(publications, directory);
+        System.out.printf(Locale.ROOT, "Wrote supply.csv in %s: %,d publications%n", directory, publications.size());
+    }
+}

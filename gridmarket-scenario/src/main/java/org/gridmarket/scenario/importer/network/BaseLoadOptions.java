@@ -1,0 +1,35 @@
+package org.gridmarket.scenario.importer.network;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import org.gridmarket.core.InvalidInputException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a model's loads and generators become one day of base load.
+ *
+ * @param loadScale multiplies every inflexible load
+ * @param generationScale multiplies every generator
+ * @param loadProfiles a SimBench LoadProfile.csv, or null for a synthetic shape that peaks at the stored power
+ * @param generationProfiles a SimBench RESProfile.csv, or null for synthetic shapes
+ * @param profileDate the day to take from the profiles, or null for their first
+ */
+public record BaseLoadOptions(
+        double loadScale,
+        double generationScale,
+        @Nullable Path loadProfiles,
+        @Nullable Path generationProfiles,
+        @Nullable LocalDate profileDate) {
+    public static final BaseLoadOptions DEFAULTS = new BaseLoadOptions(1, 1, null, null, null);
+
+    public BaseLoadOptions {
+        checkScale("load scale", loadScale);
+        checkScale("generation scale", generationScale);
+    }
+
+    private static void checkScale(String name, double scale) {
+        if (!(scale >= 0 && scale <= 100)) {
+            throw new InvalidInputException(name + " " + scale + " is outside the range 0 to 100");
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.gridmarket.scenario.importer.network;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.importer.NetworkScenario;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a pandapower or SimBench model to a scenario's network, base load and devices. */
+public final class NetworkImporter {
+    /**
+     * How ratings become limits.
+     *
+     * @param powerFactor converts a rating in kVA to a limit in kW
+     * @param marginPercent the share of each limit that stays unsold, to cover losses and voltage drop
+     */
+    public record Options(double powerFactor, int marginPercent, BaseLoadOptions baseLoad) {
+        /** The margin comes from an AC power flow; see journal/network-reduction.md. */
+        public static final Options DEFAULTS = new Options(0.95, 5, BaseLoadOptions.DEFAULTS);
+
+        public Options {
+            if (!(powerFactor >= 0.5 && powerFactor <= 1)) {
+                throw new InvalidInputException("power factor " + powerFactor + " is outside the range 0.5 to 1");
+            }
+            Limits.checkRange("margin percent", marginPercent, 0, 100);
+        }
+    }
+
+    private final Options options;
+    private final DailyProfiles profiles;
+    private final Consumer<String> notes;
+    private final Map<String, Integer> nodeIdCounts = new HashMap<>();
+    private final Map<String, Integer> deviceIdCounts = new HashMap<>();
+    private final List<NetworkNode> nodes = new ArrayList<>();
+    private final List<Device> devices = new ArrayList<>();
+    private final Map<String, Long> marginsByNode = new HashMap<>();
+    private final Map<String, List<BaseLoad>> baseLoadByNode = new HashMap<>();
+
+    private NetworkImporter(Options options, PowerModel model, Consumer<String> notes) {
+        this.options = options;
+        this.notes = notes;
+        profiles = new DailyProfiles(options.baseLoad(), model.injections(), notes);
+    }
+
+    /**
+     * Returns a scenario without supply or orders.
+     *
+     * @param path a pandapower JSON file, or a directory of SimBench tables
+     * @param notes receives each loop, missing rating, omitted element and overload, by name
+     */
+    public static Scenario importNetwork(Path path, Options options, Consumer<String> notes) {
+        PowerModel model = Files.isDirectory(path)
+                ? SimBenchReader.readModel(path, notes)
+                : PandapowerReader.readModel(path, notes);
+        if (model.sources().isEmpty()) {
+            throw new InvalidInputException(path + ": the model has no external grid in service");
+        }
+        NetworkImporter importer = new NetworkImporter(options, model, notes);
+        Section.reduceModel(model, notes).forEach(root -> importer.addSection(root, null, 1));
+        return new NetworkScenario(
+                new Network(importer.nodes), importer.marginsByNode, importer.baseLoadByNode, importer.devices);
+    }
+
+    /** Adds the nodes of a section and its descendants, and returns their total base load by start time. */
+    private Map<Long, Long> addSection(Section section, @Nullable String parentId, int depth) {
+        Limits.checkRange("depth of '" + section.name() + "'", depth, 1, Limits.MAX_NETWORK_DEPTH);
+        boolean isFeeder = parentId != null && section.children().isEmpty();
+        NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
+        List<BaseLoad> ownLoad = profiles.computeBaseLoad(section.injections());
+        long limitWatts = parentId == null ? computeSourceLimitWatts(section, ownLoad) : computeLimitWatts(section);
+        String id = addNode(section.name(), parentId, isFeeder ? NodeKind.FEEDER : interiorKind, limitWatts);
+        // Only a leaf can hold devices.
+        String ownerId =
+                isFeeder || !section.hasCustomers() ? id : addNode(id + " local", id, NodeKind.FEEDER, limitWatts);
+        baseLoadByNode.put(ownerId, ownLoad);
+        for (PowerModel.FlexibleUnit unit : section.units()) {
+            devices.add(new Device(
+                    createUniqueId(unit.name(), deviceIdCounts),
+                    unit.bus(),
+                    ownerId,
+                    unit.kind(),
+                    Math.round(unit.importWatts()),
+                    Math.round(unit.exportWatts())));
+        }
+        Map<Long, Long> totalWatts = new HashMap<>();
+        ownLoad.forEach(load -> totalWatts.put(load.startMillis(), load.watts()));
+        for (Section child : section.children()) {
+            addSection(child, id, depth + 1).forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
+        }
+        reportOverload(id, limitWatts, totalWatts.values());
+        return totalWatts;
+    }
+
+    private String addNode(String name, @Nullable String parentId, NodeKind kind, long limitWatts) {
+        String id = createUniqueId(name, nodeIdCounts);
+        nodes.add(new NetworkNode(id, parentId, kind, limitWatts, limitWatts));
+        marginsByNode.put(id, limitWatts * options.marginPercent() / 100);
+        return id;
+    }
+
+    private long computeLimitWatts(Section section) {
+        return Math.min(Limits.MAX_NODE_WATTS, Math.round(section.ratingVa() * options.powerFactor()));
+    }
+
+    /** An external grid has no rating, so its limit is the sum of all that is connected to it. */
+    private long computeSourceLimitWatts(Section source, List<BaseLoad> ownLoad) {
+        return Math.min(
+                Limits.MAX_NODE_WATTS,
+                source.children().stream().mapToLong(this::computeLimitWatts).sum()
+                        + ownLoad.stream()
+                                .mapToLong(load -> Math.abs(load.watts()))
+                                .reduce(0, Math::max)
+                        + source.units().stream()
+                                .mapToLong(unit -> Math.round(Math.max(unit.importWatts(), unit.exportWatts())))
+                                .sum());
+    }
+
+    private void reportOverload(String nodeId, long limitWatts, Collection<Long> baseLoadWatts) {
+        baseLoadWatts.stream()
+                .max(Comparator.comparingLong(Math::abs))
+                .filter(watts -> Math.abs(watts) > limitWatts)
+                .ifPresent(watts -> notes.accept(
+                        "base load alone exceeds the " + (watts > 0 ? "import" : "export") + " limit of '" + nodeId
+                                + "': " + Math.abs(watts) / 1000 + " kW against " + limitWatts / 1000 + " kW"));
+    }
+
+    /** Appends a number to a name that is already an id. */
+    private static String createUniqueId(String name, Map<String, Integer> idCounts) {
+        int count = idCounts.merge(name, 1, Integer::sum);
+        return count == 1 ? name : createUniqueId(name + " (" + count + ")", idCounts);
+    }
+}

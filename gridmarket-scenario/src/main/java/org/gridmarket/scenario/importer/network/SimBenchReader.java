@@ -1,0 +1,177 @@
+package org.gridmarket.scenario.importer.network;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.ProblemHandler;
+import org.gridmarket.scenario.importer.network.PowerModel.Branch;
+import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
+import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
+
+/** Reads a directory of SimBench CSV tables. */
+final class SimBenchReader {
+    private static final Map<String, DeviceKind> DEVICE_KINDS_BY_PROFILE_PREFIX = Map.of(
+            "HLS", DeviceKind.EV, "APLS", DeviceKind.EV, "Air", DeviceKind.HEAT_PUMP, "Soil", DeviceKind.HEAT_PUMP);
+
+    /** A line's amperes and ohms per km, or a transformer's MVA and short-circuit voltage. */
+    private record BranchType(double rating, double impedance) {
+        static final BranchType UNKNOWN = new BranchType(Double.NaN, Double.NaN);
+    }
+
+    private final Path directory;
+    private final PowerModel model = new PowerModel();
+    private final Map<String, Double> kilovoltsByBus = new HashMap<>();
+
+    private SimBenchReader(Path directory) {
+        this.directory = directory;
+    }
+
+    static PowerModel readModel(Path directory, Consumer<String> notes) {
+        SimBenchReader reader = new SimBenchReader(directory);
+        reader.readBuses();
+        reader.readLines();
+        reader.readTransformers();
+        reader.readConnections();
+        reader.readTable(
+                "Transformer3W",
+                List.of("id"),
+                row -> notes.accept(
+                        "three-winding transformer '" + row.getId("id") + "' is not supported and is left out"));
+        return reader.model;
+    }
+
+    private void readBuses() {
+        CsvTable.readNonEmpty(directory.resolve("Node.csv"), List.of("id", "vmR"), ProblemHandler.THROWING, row -> {
+            if (kilovoltsByBus.put(row.getId("id"), row.getDecimal("vmR").doubleValue()) != null) {
+                throw row.createError("id", "the node is defined twice");
+            }
+        });
+        readTable(
+                "ExternalNet",
+                List.of("id", "node"),
+                row -> model.sources().add(new PowerModel.Source(row.getId("id"), readBus(row, "node"))));
+        readTable("Switch", List.of("nodeA", "nodeB", "cond"), row -> {
+            if (row.getInteger("cond") != 0) {
+                model.couplers().add(new PowerModel.Coupler(readBus(row, "nodeA"), readBus(row, "nodeB")));
+            }
+        });
+    }
+
+    private void readLines() {
+        Map<String, BranchType> types = new HashMap<>();
+        readTable(
+                "LineType",
+                List.of("id", "iMax"),
+                row -> types.put(
+                        row.getId("id"),
+                        new BranchType(
+                                readOptional(row, "iMax"),
+                                StrictMath.hypot(readOptional(row, "r"), readOptional(row, "x")))));
+        readTable("Line", List.of("id", "nodeA", "nodeB", "type"), row -> {
+            BranchType type = types.getOrDefault(row.getText("type"), BranchType.UNKNOWN);
+            String bus = readBus(row, "nodeA");
+            model.branches()
+                    .add(Branch.ofLine(
+                            row.getId("id"),
+                            bus,
+                            readBus(row, "nodeB"),
+                            requireNonNull(kilovoltsByBus.get(bus)),
+                            type.rating() * readMaxLoading(row),
+                            type.impedance() * readOptional(row, "length")));
+        });
+    }
+
+    private void readTransformers() {
+        Map<String, BranchType> types = new HashMap<>();
+        readTable(
+                "TransformerType",
+                List.of("id", "sR"),
+                row -> types.put(row.getId("id"), new BranchType(readOptional(row, "sR"), readOptional(row, "vmImp"))));
+        readTable("Transformer", List.of("id", "nodeHV", "nodeLV", "type"), row -> {
+            BranchType type = types.getOrDefault(row.getText("type"), BranchType.UNKNOWN);
+            String bus = readBus(row, "nodeLV");
+            model.branches()
+                    .add(new Branch(
+                            row.getId("id"),
+                            readBus(row, "nodeHV"),
+                            bus,
+                            true,
+                            requireNonNull(kilovoltsByBus.get(bus)),
+                            PowerModel.MEGA * type.rating() * readMaxLoading(row),
+                            type.impedance() / type.rating()));
+        });
+    }
+
+    private void readConnections() {
+        readTable("Load", List.of("id", "node", "pLoad"), row -> {
+            DeviceKind kind =
+                    DEVICE_KINDS_BY_PROFILE_PREFIX.get(row.getText("profile").split("_", 2)[0]);
+            if (kind == null) {
+                addInjection(row, InjectionKind.LOAD, "pLoad");
+            } else {
+                model.units()
+                        .add(new FlexibleUnit(row.getId("id"), readBus(row, "node"), kind, readWatts(row, "pLoad"), 0));
+            }
+        });
+        readTable(
+                "RES",
+                List.of("id", "node", "type", "pRES"),
+                row -> addInjection(
+                        row,
+                        row.getText("type").startsWith("PV") ? InjectionKind.SOLAR : InjectionKind.OTHER_GENERATION,
+                        "pRES"));
+        readTable(
+                "PowerPlant",
+                List.of("id", "node", "pPP"),
+                row -> addInjection(row, InjectionKind.OTHER_GENERATION, "pPP"));
+        readTable("Storage", List.of("id", "node", "sR"), row -> {
+            double watts = readWatts(row, "sR");
+            model.units()
+                    .add(new FlexibleUnit(row.getId("id"), readBus(row, "node"), DeviceKind.BATTERY, watts, watts));
+        });
+    }
+
+    private void addInjection(CsvTable row, InjectionKind kind, String powerColumn) {
+        model.injections()
+                .add(new PowerModel.Injection(
+                        row.getId("id"),
+                        readBus(row, "node"),
+                        kind,
+                        readWatts(row, powerColumn),
+                        row.getText("profile")));
+    }
+
+    private void readTable(String name, List<String> columns, Consumer<CsvTable> action) {
+        CsvTable.readOptional(directory.resolve(name + ".csv"), columns, ProblemHandler.THROWING, action);
+    }
+
+    private String readBus(CsvTable row, String column) {
+        String bus = row.getId(column);
+        if (!kilovoltsByBus.containsKey(bus)) {
+            throw row.createError(column, "the node is not in Node.csv");
+        }
+        return bus;
+    }
+
+    private static double readWatts(CsvTable row, String column) {
+        return (double) row.getNumber(column, megawatts -> Units.fromKilo(megawatts.scaleByPowerOfTen(3)));
+    }
+
+    private static double readMaxLoading(CsvTable row) {
+        double percent = readOptional(row, "loadingMax");
+        return Double.isNaN(percent) ? 1 : percent / 100;
+    }
+
+    private static double readOptional(CsvTable row, String column) {
+        return row.isEmpty(column) || row.getText(column).equalsIgnoreCase("NULL")
+                ? Double.NaN
+                : row.getDecimal(column).doubleValue();
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads electrical network models and reduces them to capacity trees. */
+package org.gridmarket.scenario.importer.network;

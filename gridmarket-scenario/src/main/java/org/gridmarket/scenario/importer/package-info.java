@@ -1,0 +1,2 @@
+/** Importers of charging sessions and of wholesale prices. */
+package org.gridmarket.scenario.importer;
