@@ -100,7 +100,12 @@ final class RequestGenerator {
     private void addHotWaterRequest() {
         double energyKwh = 5 * random.nextFactor(0.3);
         if (isSolarDay() && random.nextBoolean(0.5)) {
-            addRequest(Side.BUY, energyKwh, getMorningHour(), random.nextUniform(9, 11), random.nextUniform(15, 17));
+            addRequest(
+                    Side.BUY,
+                    energyKwh,
+                    getMorningHour(),
+                    toNextHalfHour(Math.max(9, getMorningHour())),
+                    toNextHalfHour(random.nextUniform(15, 17)));
         } else {
             addRequest(Side.BUY, energyKwh, arrivalHour, arrivalHour + random.nextUniform(0, 2), departureHour - 0.5);
         }
@@ -108,13 +113,18 @@ final class RequestGenerator {
 
     /** Sells at midday on a solar day and into the evening peak otherwise. Returns the end of the window. */
     private double addExportRequest(double energyKwh) {
-        double endHour = isSolarDay() ? random.nextUniform(14.5, 16) : random.nextUniform(21, 22.5);
+        double endHour = isSolarDay() ? random.nextUniform(14.5, 16) : toNextHalfHour(random.nextUniform(20.5, 22.5));
         if (isSolarDay()) {
             addRequest(Side.SELL, energyKwh, getMorningHour(), random.nextUniform(9.5, 11), endHour);
         } else {
-            addRequest(Side.SELL, energyKwh, arrivalHour, Math.max(16, arrivalHour), endHour);
+            addRequest(Side.SELL, energyKwh, arrivalHour, toNextHalfHour(Math.max(16, arrivalHour)), endHour);
         }
         return endHour;
+    }
+
+    /** Aligns the windows of orders against the congested direction, because only a whole slot gives relief. */
+    private static double toNextHalfHour(double hour) {
+        return Math.ceil(2 * hour) / 2;
     }
 
     private boolean isSolarDay() {

@@ -12,6 +12,7 @@ import org.gridmarket.core.network.Network;
 final class SyntheticGrid implements Grid {
     private static final double PEAK_DEMAND_WATTS_PER_DEVICE = 480;
     private static final double SOLAR_WATTS_PER_DEVICE = 650;
+    private static final double BASE_LOAD_CUT_PER_SHORTAGE_PERCENT = 0.008;
 
     private final GeneratorOptions options;
     private final Map<String, Integer> deviceCounts = new HashMap<>();
@@ -48,8 +49,10 @@ final class SyntheticGrid implements Grid {
             return List.of();
         }
         RandomSource random = new RandomSource(options.seed(), "base load", nodeId);
-        double demandWatts = deviceCount * PEAK_DEMAND_WATTS_PER_DEVICE * random.nextFactor(0.15);
-        double solarWatts = deviceCount * SOLAR_WATTS_PER_DEVICE * random.nextFactor(0.25);
+        // Limits stay above the peak base load, so a deep shortage needs more devices per unit of base load.
+        double size = deviceCount * (1 - BASE_LOAD_CUT_PER_SHORTAGE_PERCENT * options.shortagePercent());
+        double demandWatts = size * PEAK_DEMAND_WATTS_PER_DEVICE * random.nextFactor(0.15);
+        double solarWatts = size * SOLAR_WATTS_PER_DEVICE * random.nextFactor(0.25);
         BaseLoad[] loads = new BaseLoad[periodStarts.length];
         Arrays.setAll(
                 loads,
