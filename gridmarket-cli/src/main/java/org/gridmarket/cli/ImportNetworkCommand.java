@@ -46,6 +46,13 @@ final class ImportNetworkCommand implements Runnable {
     private double generationScale = BaseLoadOptions.DEFAULTS.generationScale();
 
     @Option(
+            names = "--solar-factor",
+            paramLabel = "F",
+            description =
+                    "Solar output at noon as a share of the stored power, without profiles. Default: ${DEFAULT-VALUE}, a winter day.")
+    private double solarFactor = BaseLoadOptions.DEFAULTS.solarFactor();
+
+    @Option(
             names = "--load-profiles",
             paramLabel = "FILE",
             description = "A SimBench LoadProfile.csv. Default: a household shape that peaks at the stored power.")
@@ -54,7 +61,7 @@ final class ImportNetworkCommand implements Runnable {
     @Option(
             names = "--generation-profiles",
             paramLabel = "FILE",
-            description = "A SimBench RESProfile.csv. Default: a clear day for solar, and constant output otherwise.")
+            description = "A SimBench RESProfile.csv. Default: a midday peak for solar, and constant output otherwise.")
     private @Nullable Path generationProfiles;
 
     @Option(
@@ -65,8 +72,8 @@ final class ImportNetworkCommand implements Runnable {
 
     @Override
     public void run() {
-        BaseLoadOptions baseLoad =
-                new BaseLoadOptions(loadScale, generationScale, loadProfiles, generationProfiles, profileDate);
+        BaseLoadOptions baseLoad = new BaseLoadOptions(
+                loadScale, generationScale, solarFactor, loadProfiles, generationProfiles, profileDate);
         output.writeScenario(NetworkImporter.importNetwork(
                 path, new NetworkImporter.Options(powerFactor, marginPercent, baseLoad), ImportCommand::printNote));
         System.out.println("Add supply and orders with: gridmarket generate evening-peak --network "

@@ -34,6 +34,9 @@ public final class PriceImporter {
     private static final long MIN_LEAD_MILLIS = Duration.ofHours(24).toMillis();
     private static final long PUBLICATION_INTERVAL_MILLIS = Duration.ofHours(6).toMillis();
 
+    /** A scenario that starts at midnight in a nearby time zone does not have its first day on the day before. */
+    private static final long MIN_FIRST_DAY_MILLIS = Duration.ofHours(3).toMillis();
+
     private final PriceSeries prices;
     private final long slotMillis;
     private final long startMillis;
@@ -53,9 +56,9 @@ public final class PriceImporter {
                 Duration.ofMillis(endMillis - startMillis).toDays(),
                 0,
                 Limits.MAX_FORECAST_DAYS);
-        startDate = prices.toLocalTime(startMillis).toLocalDate();
+        startDate = prices.toLocalTime(startMillis + MIN_FIRST_DAY_MILLIS).toLocalDate();
         priceDate = Objects.requireNonNullElse(
-                requestedDate, prices.hasPrice(startMillis) ? startDate : prices.getFirstWholeDate());
+                requestedDate, prices.coversTime(startMillis) ? startDate : prices.getFirstWholeDate());
     }
 
     /**
@@ -73,7 +76,7 @@ public final class PriceImporter {
                 .toList();
         notes.accept("the scenario's first day, " + importer.startDate + ", has the prices of " + importer.priceDate);
         if (importer.hasRepeatedPrices) {
-            notes.accept("the prices end before the scenario, so they repeat from " + importer.priceDate);
+            notes.accept("the prices do not cover the whole scenario, so they repeat from " + importer.priceDate);
         }
         return publications;
     }
@@ -122,9 +125,9 @@ public final class PriceImporter {
         long dayIndex = ChronoUnit.DAYS.between(startDate, localTime.toLocalDate());
         long wholeDayCount = ChronoUnit.DAYS.between(
                 priceDate, prices.toLocalTime(prices.getEndMillis()).toLocalDate());
-        if (toPriceMillis(localTime, dayIndex) >= prices.getEndMillis() && wholeDayCount > 0) {
+        if (!prices.coversTime(toPriceMillis(localTime, dayIndex)) && wholeDayCount > 0) {
             hasRepeatedPrices = true;
-            dayIndex %= wholeDayCount;
+            dayIndex = Math.floorMod(dayIndex, wholeDayCount);
         }
         return prices.getPrice(toPriceMillis(localTime, dayIndex));
     }

@@ -59,8 +59,8 @@ public final class PriceSeries {
         return price;
     }
 
-    boolean hasPrice(long startMillis) {
-        return pricesByStart.containsKey(startMillis);
+    boolean coversTime(long millis) {
+        return millis >= pricesByStart.firstKey() && millis < getEndMillis();
     }
 
     long getEndMillis() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loadScale multiplies every inflexible load
  * @param generationScale multiplies every generator
+ * @param solarFactor the noon output of a solar generator without a profile, as a share of its stored power
  * @param loadProfiles a SimBench LoadProfile.csv, or null for a synthetic shape that peaks at the stored power
  * @param generationProfiles a SimBench RESProfile.csv, or null for synthetic shapes
  * @param profileDate the day to take from the profiles, or null for their first
@@ -17,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 public record BaseLoadOptions(
         double loadScale,
         double generationScale,
+        double solarFactor,
         @Nullable Path loadProfiles,
         @Nullable Path generationProfiles,
         @Nullable LocalDate profileDate) {
-    public static final BaseLoadOptions DEFAULTS = new BaseLoadOptions(1, 1, null, null, null);
+    public static final BaseLoadOptions DEFAULTS = new BaseLoadOptions(1, 1, 0.25, null, null, null);
 
     public BaseLoadOptions {
         checkScale("load scale", loadScale);
         checkScale("generation scale", generationScale);
+        checkScale("solar factor", solarFactor);
     }
 
     private static void checkScale(String name, double scale) {

@@ -66,7 +66,7 @@ final class DailyProfiles {
         long millis = START_MILLIS + period * BaseLoad.PERIOD_MILLIS;
         return switch (injection.kind()) {
             case LOAD -> watts * LoadShapes.computeDemand(millis);
-            case SOLAR -> watts * LoadShapes.computeSolar(millis);
+            case SOLAR -> watts * options.solarFactor() * LoadShapes.computeSolar(millis);
             case OTHER_GENERATION -> watts;
         };
     }
