@@ -160,7 +160,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void sendNextChunk(Response.StreamedBody body, Runnable onSent) {
         dispatcher
-                .readChunk(body)
+                .readChunk(body, channel::isActive)
                 .thenAcceptAsync(
                         chunk -> chunk.ifPresentOrElse(
                                 text -> write(encodeChunk(text), () -> sendNextChunk(body, onSent)),

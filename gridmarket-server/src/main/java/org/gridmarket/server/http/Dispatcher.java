@@ -7,11 +7,13 @@ import java.net.InetAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
 import org.slf4j.Logger;
@@ -48,8 +50,14 @@ final class Dispatcher implements AutoCloseable {
                 .exceptionally(failure -> translateFailure(head, failure).toResponse());
     }
 
-    CompletableFuture<Optional<String>> readChunk(Response.StreamedBody body) {
-        return runOnWorker(body::readChunk);
+    CompletableFuture<Optional<String>> readChunk(Response.StreamedBody body, BooleanSupplier isConnected) {
+        Executor streamWorker = task -> {
+            if (!isConnected.getAsBoolean()) {
+                throw new RejectedExecutionException("connection is closed");
+            }
+            worker.execute(task);
+        };
+        return runOnWorker(() -> body.readChunk(streamWorker));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
@@ -45,7 +46,7 @@ public final class Field {
         return !value.isMissingNode() && !value.isNull();
     }
 
-    /** Returns this field if it is present. Every other accessor requires a present field. */
+    /** Returns this field if it is present. */
     public Optional<Field> asOptional() {
         return isPresent() ? Optional.of(this) : Optional.empty();
     }
@@ -72,10 +73,10 @@ public final class Field {
         return this;
     }
 
-    public List<Field> asList() {
+    public <T> List<T> asList(Function<Field, T> conversion) {
         require(value.isArray(), "expected an array");
         return IntStream.range(0, value.size())
-                .mapToObj(index -> new Field(name + "[" + index + "]", value.get(index)))
+                .mapToObj(index -> conversion.apply(new Field(name + "[" + index + "]", value.get(index))))
                 .toList();
     }
 
@@ -113,6 +114,14 @@ public final class Field {
             throw reject("expected an integer from " + minimum + " to " + maximum);
         }
         return number.longValueExact();
+    }
+
+    public long asLongOrElse(long minimum, long maximum, long defaultValue) {
+        return isPresent() ? asLong(minimum, maximum) : defaultValue;
+    }
+
+    public long asTimeMillisOrElse(long defaultMillis) {
+        return isPresent() ? asTimeMillis() : defaultMillis;
     }
 
     /** Converts an ISO 8601 time with an offset to epoch milliseconds. */

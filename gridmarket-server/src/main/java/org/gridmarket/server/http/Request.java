@@ -30,8 +30,8 @@ public final class Request {
     }
 
     /** Returns the percent-decoded path segment that matched {@code {name}} in the route's template. */
-    public Field getPathParameter(String name) {
-        return Field.ofText(name, pathParameters.get(name));
+    public String getPathId(String name) {
+        return Field.ofText(name, pathParameters.get(name)).asId();
     }
 
     public Field getQueryParameter(String name) {

@@ -1,14 +1,21 @@
 package org.gridmarket.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** An immutable HTTP response. */
 public record Response(HttpResponseStatus status, Map<String, String> headers, Body body) {
+    public static final Response EMPTY_OBJECT = json(Map.of());
+
     /** The content of a response. */
     public sealed interface Body {}
 
@@ -24,17 +31,34 @@ public record Response(HttpResponseStatus status, Map<String, String> headers, B
      */
     @FunctionalInterface
     public non-sealed interface StreamedBody extends Body {
-        /** Returns the next chunk, or empty at the end. A failure aborts the connection. Must not block. */
-        CompletableFuture<Optional<String>> readChunk();
+        /**
+         * Returns the next chunk, or empty at the end. A failure aborts the connection. Must not block.
+         *
+         * @param worker the server's worker thread; it rejects tasks once the connection has closed
+         */
+        CompletableFuture<Optional<String>> readChunk(Executor worker);
     }
 
     /** Returns status 200 with {@code value} encoded by {@link Json#encode}. */
     public static Response json(Object value) {
-        return of("application/json", (FixedBody) () -> Json.encode(value).getBytes(StandardCharsets.UTF_8));
+        return deferred("application/json", () -> Json.encode(value).getBytes(StandardCharsets.UTF_8));
     }
 
     public static Response bytes(String contentType, byte[] content) {
-        return of(contentType, (FixedBody) () -> content);
+        return deferred(contentType, () -> content);
+    }
+
+    public static Response deferred(String contentType, FixedBody body) {
+        return of(contentType, body);
+    }
+
+    /** Returns the class path resource {@code name}, relative to the package of {@code owner}. */
+    public static Response resource(String contentType, Class<?> owner, String name) {
+        try (InputStream stream = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+            return bytes(contentType, stream.readAllBytes());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     public static Response stream(String contentType, StreamedBody body) {

@@ -38,10 +38,7 @@ class HttpServerTest {
 
     @BeforeEach
     void addRoutes() {
-        router.add(
-                GET,
-                "/items/{id}",
-                request -> respond(request.getPathParameter("id").asText()));
+        router.add(GET, "/items/{id}", request -> respond(request.getPathId("id")));
         router.add(POST, "/length", request -> respond(request.getBodyText().length()));
     }
 
@@ -168,7 +165,7 @@ class HttpServerTest {
         router.add(
                 GET,
                 "/stream",
-                request -> completedFuture(Response.stream("text/plain", () -> {
+                request -> completedFuture(Response.stream("text/plain", worker -> {
                     producedBytes.addAndGet(chunk.length());
                     return completedFuture(Optional.of(chunk));
                 })));

@@ -1,0 +1,108 @@
+package org.gridmarket.server.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.ListTokensRequest;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.grpc.Role;
+import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Request;
+import org.gridmarket.server.http.Response;
+
+/** Calls the control service: cluster status, new feeders, parameters and tokens. */
+final class ClusterRoutes {
+    private ClusterRoutes() {}
+
+    private record TokenJson(String name, TokenScope.Role role, List<String> deviceIdPrefixes) {
+        static TokenJson of(TokenScope scope) {
+            return new TokenJson(scope.getName(), scope.getRole(), scope.getDeviceIdPrefixesList());
+        }
+    }
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.GET, "/v1/cluster", ClusterRoutes::getStatus);
+        gateway.add(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
+        gateway.add(HttpMethod.GET, "/v1/parameters", ClusterRoutes::getParameters);
+        gateway.add(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
+        gateway.add(HttpMethod.GET, "/v1/tokens", ClusterRoutes::listTokens);
+        gateway.add(HttpMethod.POST, "/v1/tokens", ClusterRoutes::createToken);
+        gateway.add(HttpMethod.DELETE, "/v1/tokens/{name}", ClusterRoutes::revokeToken);
+    }
+
+    private static CompletableFuture<Response> getStatus(Request request, GridClient client) {
+        return client.callAnyNode(ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance())
+                .thenApply(status -> Response.json(ClusterJson.of(status)));
+    }
+
+    private static CompletableFuture<Response> addFeeder(Request request, GridClient client) {
+        Field body =
+                request.parseJsonBody().asObject("marketId", "parentId", "importLimitKw", "exportLimitKw", "baseLoad");
+        AddFeederRequest.Builder feeder = AddFeederRequest.newBuilder()
+                .setId(body.get("marketId").asId())
+                .setParentId(body.get("parentId").asId())
+                .setImportLimitWatts(RequestBodies.readNodeWatts(body.get("importLimitKw")))
+                .setExportLimitWatts(RequestBodies.readNodeWatts(body.get("exportLimitKw")));
+        if (body.get("baseLoad").isPresent()) {
+            RequestBodies.readLoads(body.get("baseLoad"))
+                    .forEach(load -> feeder.putBaseLoadWatts(load.startMillis(), load.watts()));
+        }
+        return client.callAnyNode(ControlGrpc.getAddFeederMethod(), feeder.build())
+                .thenApply(change -> Response.EMPTY_OBJECT);
+    }
+
+    private static CompletableFuture<Response> getParameters(Request request, GridClient client) {
+        return client.callAnyNode(ControlGrpc.getGetParametersMethod(), GetParametersRequest.getDefaultInstance())
+                .thenApply(ClusterRoutes::respondWithParameters);
+    }
+
+    private static CompletableFuture<Response> setParameters(Request request, GridClient client) {
+        Field body = request.parseJsonBody();
+        Parameters.Builder overrides = Parameters.newBuilder();
+        body.listMemberNames()
+                .forEach(key -> overrides.putValues(key, body.get(key).asLong(Integer.MIN_VALUE, Integer.MAX_VALUE)));
+        return client.callAnyNode(ControlGrpc.getSetParametersMethod(), overrides.build())
+                .thenApply(ClusterRoutes::respondWithParameters);
+    }
+
+    private static Response respondWithParameters(Parameters parameters) {
+        return Response.json(new TreeMap<>(parameters.getValuesMap()));
+    }
+
+    private static CompletableFuture<Response> listTokens(Request request, GridClient client) {
+        return client.callAnyNode(ControlGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance())
+                .thenApply(list -> Response.json(Map.of(
+                        "tokens",
+                        list.getTokensList().stream().map(TokenJson::of).toList())));
+    }
+
+    private static CompletableFuture<Response> createToken(Request request, GridClient client) {
+        Field body = request.parseJsonBody().asObject("name", "role", "deviceIdPrefixes");
+        Field prefixes = body.get("deviceIdPrefixes");
+        TokenScope scope = TokenScope.newBuilder()
+                .setName(body.get("name").asId())
+                .setRole(TokenScope.Role.valueOf(
+                        body.get("role").asEnum(Role.class).name()))
+                .addAllDeviceIdPrefixes(prefixes.isPresent() ? prefixes.asList(Field::asText) : List.of())
+                .build();
+        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .thenApply(token -> Response.json(Map.of("token", token.getSecret())));
+    }
+
+    private static CompletableFuture<Response> revokeToken(Request request, GridClient client) {
+        RevokeTokenRequest revocation = RevokeTokenRequest.newBuilder()
+                .setName(request.getPathId("name"))
+                .build();
+        return client.callAnyNode(ControlGrpc.getRevokeTokenMethod(), revocation)
+                .thenApply(change -> Response.EMPTY_OBJECT);
+    }
+}

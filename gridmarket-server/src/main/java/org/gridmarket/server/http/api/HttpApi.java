@@ -1,0 +1,27 @@
+package org.gridmarket.server.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.server.http.Response;
+import org.gridmarket.server.http.Router;
+import org.gridmarket.server.shard.ShardHost;
+
+/** The routes under {@code /v1}, the monitoring routes, and their OpenAPI description. */
+public final class HttpApi {
+    private HttpApi() {}
+
+    /** Adds the routes to {@code router}. They never use the token with which {@code client} was created. */
+    public static void addRoutes(Router router, GridClient client, ShardHost host) {
+        Gateway gateway = new Gateway(router, client);
+        CommandRoutes.addTo(gateway);
+        DeviceRoutes.addTo(gateway);
+        MarketRoutes.addTo(gateway);
+        SettlementRoutes.addTo(gateway);
+        OperatorRoutes.addTo(gateway);
+        ClusterRoutes.addTo(gateway);
+        MonitoringRoutes.addTo(router, gateway, host);
+        Response description = Response.resource("application/yaml", HttpApi.class, "openapi.yaml");
+        router.add(HttpMethod.GET, "/openapi.yaml", request -> CompletableFuture.completedFuture(description));
+    }
+}

@@ -1,0 +1,83 @@
+package org.gridmarket.server.http.api;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Queries;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Request;
+import org.gridmarket.server.http.Response;
+
+/** Changes a market's limits, margin, base load, supply and devices. */
+final class OperatorRoutes {
+    private OperatorRoutes() {}
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/limits", createChangeHandler(RequestBodies::readLimit));
+        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/margin", createChangeHandler(RequestBodies::readMargin));
+        gateway.add(
+                HttpMethod.POST, "/v1/markets/{marketId}/base-load", createChangeHandler(RequestBodies::readBaseLoad));
+        gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/change", OperatorRoutes::getChangeStatus);
+        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/supply", OperatorRoutes::publishSupply);
+        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/devices", OperatorRoutes::enrolDevices);
+        gateway.add(HttpMethod.DELETE, "/v1/devices/{deviceId}", OperatorRoutes::removeDevice);
+    }
+
+    private static Gateway.Handler createChangeHandler(BiFunction<String, Field, Operation> bodyReader) {
+        return (request, client) -> client.getOperations()
+                .apply(bodyReader.apply(request.getPathId("marketId"), request.parseJsonBody()))
+                .thenCompose(applied -> getChangeStatus(request, client));
+    }
+
+    private static CompletableFuture<Response> getChangeStatus(Request request, GridClient client) {
+        return client.getQueries()
+                .getMarket(request.getPathId("marketId"))
+                .thenApply(market ->
+                        Response.json(ChangeStatusJson.of(market.overview().changeStatus())));
+    }
+
+    private static CompletableFuture<Response> publishSupply(Request request, GridClient client) {
+        return applyOperation(client, RequestBodies.readSupply(request.getPathId("marketId"), request.parseJsonBody()));
+    }
+
+    private static CompletableFuture<Response> enrolDevices(Request request, GridClient client) {
+        Operation.EnrolDevices enrolment =
+                RequestBodies.readEnrolment(request.getPathId("marketId"), request.parseJsonBody());
+        return CompletableFuture.allOf(enrolment.devices().stream()
+                        .map(device -> checkNotEnrolledElsewhere(client.getQueries(), device))
+                        .toArray(CompletableFuture[]::new))
+                .thenCompose(checked -> applyOperation(client, enrolment));
+    }
+
+    /** A shard knows only its own devices, so it cannot reject an id that another shard has. */
+    private static CompletableFuture<Void> checkNotEnrolledElsewhere(Queries queries, Device device) {
+        return queries.getFeederId(device.id())
+                .exceptionallyCompose(failure -> Gateway.hasKind(failure, ClientException.Kind.NOT_FOUND)
+                        ? CompletableFuture.completedFuture(device.feederId())
+                        : CompletableFuture.failedFuture(failure))
+                .thenAccept(feederId -> {
+                    if (!feederId.equals(device.feederId())) {
+                        throw new InvalidInputException(
+                                "device '" + device.id() + "' is already enrolled on feeder '" + feederId + "'");
+                    }
+                });
+    }
+
+    private static CompletableFuture<Response> removeDevice(Request request, GridClient client) {
+        String deviceId = request.getPathId("deviceId");
+        return client.getQueries()
+                .getFeederId(deviceId)
+                .thenCompose(
+                        feederId -> applyOperation(client, new Operation.RemoveDevices(feederId, List.of(deviceId))));
+    }
+
+    private static CompletableFuture<Response> applyOperation(GridClient client, Operation operation) {
+        return client.getOperations().apply(operation).thenApply(applied -> Response.EMPTY_OBJECT);
+    }
+}

@@ -1,0 +1,123 @@
+package org.gridmarket.server.http.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Queries;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Json;
+import org.gridmarket.server.http.Request;
+import org.gridmarket.server.http.Response;
+
+/** Exports settlement. A day of a national network has 450,000 rows, so the response is streamed window by window. */
+final class SettlementRoutes {
+    private static final long WINDOW_MILLIS = Duration.ofHours(2).toMillis();
+    private static final Duration MAX_PERIOD = Duration.ofDays(400);
+    private static final String CSV_HEADER =
+            "slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp\n";
+
+    private SettlementRoutes() {}
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.GET, "/v1/settlement", SettlementRoutes::exportSettlement);
+    }
+
+    private static CompletableFuture<Response> exportSettlement(Request request, GridClient client) {
+        Period period = Period.read(request);
+        Field from = request.getQueryParameter("from");
+        long fromMillis = from.asTimeMillis();
+        boolean isCsv = Csv.isRequested(request);
+        Queries queries = client.getQueries();
+        // The first read checks the token and the shards while a failure can still set the status code.
+        return queries.getSettlement(fromMillis, fromMillis + 1)
+                .thenCompose(checked -> getHorizonEndMillis(queries))
+                .thenApply(horizonEndMillis -> {
+                    long toMillis = Math.min(period.toMillis(), horizonEndMillis);
+                    if (toMillis - fromMillis > MAX_PERIOD.toMillis()) {
+                        throw from.reject("expected at most " + MAX_PERIOD.toDays() + " days before "
+                                + Instant.ofEpochMilli(toMillis));
+                    }
+                    return Response.stream(
+                            isCsv ? Csv.CONTENT_TYPE : "application/json",
+                            new Export(queries, fromMillis, toMillis, isCsv));
+                });
+    }
+
+    private static CompletableFuture<Long> getHorizonEndMillis(Queries queries) {
+        return queries.getClock()
+                .thenCombine(
+                        queries.getParameters(),
+                        (clock, parameters) -> clock.getMarketMillis()
+                                + Duration.ofHours(parameters.get(Parameter.HORIZON_HOURS))
+                                        .toMillis()
+                                + WINDOW_MILLIS);
+    }
+
+    private record Row(
+            Instant slotStart,
+            String marketId,
+            @JsonUnwrapped MoneyJson money) {
+        static Row of(SettlementRow row) {
+            return new Row(Instant.ofEpochMilli(row.slotStartMillis()), row.nodeId(), MoneyJson.of(row.money()));
+        }
+
+        String formatCsv() {
+            return Csv.formatRow(
+                    slotStart,
+                    marketId,
+                    money.chargedGbp(),
+                    money.paidToDevicesGbp(),
+                    money.paidToSupplyGbp(),
+                    money.congestionRentGbp());
+        }
+    }
+
+    private static final class Export implements Response.StreamedBody {
+        private final Queries queries;
+        private final long fromMillis;
+        private final long toMillis;
+        private final boolean isCsv;
+        private long nextMillis;
+        private long rowCount;
+        private boolean finished;
+
+        Export(Queries queries, long fromMillis, long toMillis, boolean isCsv) {
+            this.queries = queries;
+            this.fromMillis = fromMillis;
+            this.toMillis = Math.max(toMillis, fromMillis + 1);
+            this.isCsv = isCsv;
+            this.nextMillis = fromMillis;
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> readChunk(Executor worker) {
+            if (finished) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            return queries.getSettlement(nextMillis, Math.min(nextMillis + WINDOW_MILLIS, toMillis))
+                    .thenApplyAsync(settlement -> Optional.of(consumeWindow(settlement.rows())), worker);
+        }
+
+        private String consumeWindow(List<SettlementRow> rows) {
+            StringBuilder text = new StringBuilder();
+            if (nextMillis == fromMillis) {
+                text.append(isCsv ? CSV_HEADER : "{\"rows\":[");
+            }
+            for (SettlementRow row : rows) {
+                text.append(isCsv ? Row.of(row).formatCsv() : (rowCount == 0 ? "" : ",") + Json.encode(Row.of(row)));
+                rowCount++;
+            }
+            nextMillis += WINDOW_MILLIS;
+            finished = nextMillis >= toMillis;
+            return text.append(finished && !isCsv ? "]}" : "").toString();
+        }
+    }
+}

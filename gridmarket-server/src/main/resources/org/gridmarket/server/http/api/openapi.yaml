@@ -1,0 +1,835 @@
+openapi: 3.1.0
+info:
+  title: gridmarket
+  version: "1"
+  description: >-
+    Any node serves every call. Power is in kW, energy in kWh, prices in pounds per MWh and money in pounds, as exact
+    decimals. Power and energy are positive for import, and an amount is positive when the device pays. A request may
+    give any number as a string. A body with an unknown field is rejected.
+security:
+  - bearerToken: []
+
+paths:
+  /v1/devices/{deviceId}/commands:
+    parameters:
+      - {name: deviceId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: submitCommand
+      summary: Places, amends or cancels an order, and returns the decision. A repeat returns the first decision.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{deviceId}/events:
+    parameters:
+      - {name: deviceId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listEvents
+      summary: Returns a page or a stream of the device's events.
+      parameters:
+        - name: after
+          in: query
+          description: Starts after this event sequence. Default 0.
+          schema: {type: integer, format: int64}
+        - name: limit
+          in: query
+          description: The page size, up to the default of 1000.
+          schema: {type: integer}
+        - name: Last-Event-ID
+          in: header
+          description: Overrides after in a stream.
+          schema: {type: integer, format: int64}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/EventPage"}}
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{deviceId}:
+    parameters:
+      - {name: deviceId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getDevice
+      summary: Returns the device with its live orders and next sequence.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeDevice
+      summary: Stops further fills for the device. Its firm fills and events remain.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{deviceId}/orders/{orderId}/explanation:
+    parameters:
+      - {name: deviceId, in: path, required: true, schema: {type: string}}
+      - {name: orderId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: explainOrder
+      summary: Explains the schedule of a live order.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/homes/{homeId}/devices:
+    parameters:
+      - {name: homeId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listHomeDevices
+      summary: Returns the home's devices with their live orders.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/HomeDevices"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/homes/{homeId}/statement:
+    parameters:
+      - {name: homeId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getStatement
+      summary: Sums the home's schedule changes by order.
+      parameters:
+        - name: from
+          in: query
+          description: The earliest start of a change.
+          schema: {type: string, format: date-time}
+        - name: to
+          in: query
+          description: Changes start before this time.
+          schema: {type: string, format: date-time}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Statement"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clock:
+    get:
+      operationId: getClock
+      summary: Returns the market time.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Clock"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets:
+    get:
+      operationId: searchMarkets
+      summary: Lists markets.
+      parameters:
+        - name: search
+          in: query
+          description: A part of the id, in any letter case.
+          schema: {type: string}
+        - name: parentId
+          in: query
+          description: Selects the children of this market.
+          schema: {type: string}
+        - name: kind
+          in: query
+          description: Selects one kind.
+          schema: {$ref: "#/components/schemas/NodeKind"}
+        - name: state
+          in: query
+          description: Selects markets with a pending change, or with an overdue parent.
+          schema: {type: string, enum: [pending, cut_off]}
+        - name: sort
+          in: query
+          description: Ids ascend (default); figures descend.
+          schema: {type: string, enum: [id, loading, queue, price]}
+        - name: offset
+          in: query
+          description: The number of matches to skip.
+          schema: {type: integer}
+        - name: limit
+          in: query
+          description: The page size, up to 10000. Default 100.
+          schema: {type: integer}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MarketPage"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addFeeder
+      summary: Adds a feeder under a running market.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewFeeder"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getMarket
+      summary: Returns flows, allowances, curves and prices by slot.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MarketDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/quote:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getQuote
+      summary: Returns the prices of the open slots.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Quote"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/devices:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listDevices
+      summary: Lists a feeder's devices, removed ones included.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FeederDevices"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: enrolDevices
+      summary: Enrols devices on a feeder.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/limits:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: setLimits
+      summary: Sets both limits for an interval.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LimitChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/margin:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: setMargin
+      summary: Sets the headroom that stays unsold.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MarginChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/base-load:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: setBaseLoad
+      summary: Replaces the base load of the listed half hours.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BaseLoadChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/change:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getChangeStatus
+      summary: Returns whether limit, margin and base-load changes are pending or effective.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/supply:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: publishSupply
+      summary: Replaces the tranches of the listed slots at a root, and opens those slots.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Supply"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/settlement:
+    get:
+      operationId: exportSettlement
+      summary: Exports up to 400 days of postings by slot and market.
+      parameters:
+        - name: from
+          in: query
+          required: true
+          description: The earliest slot start.
+          schema: {type: string, format: date-time}
+        - name: to
+          in: query
+          description: Slots start before this time. By default all open slots are included.
+          schema: {type: string, format: date-time}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Settlement"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/parameters:
+    get:
+      operationId: getParameters
+      summary: Returns the market parameters.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Parameters"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setParameters
+      summary: Changes the listed parameters, and returns all.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Parameters"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Parameters"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: Lists the tokens without their secrets.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TokenList"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Creates a token. Its secret is returned only here.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenScope"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NewToken"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: revokeToken
+      summary: Revokes a token.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: getClusterStatus
+      summary: Returns the nodes, the shards and what each shard waits for.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Cluster"}}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Returns this description.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/yaml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeeds while the node's process serves HTTP.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeeds once every replica on the node has caught up and knows a leader.
+      security: []
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns the node's metrics in the Prometheus text format.
+      responses:
+        "200":
+          description: Success.
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+
+  responses:
+    Error:
+      description: 400 and 413 are bad input, 401 and 403 access, 404 unknown, and 429 and 503 retryable.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Empty: {type: object}
+    Parameters: {type: object, additionalProperties: {type: integer}}
+    Side: {type: string, enum: [buy, sell]}
+    ServiceLevel: {type: string, enum: [gold, silver, bronze]}
+    OrderStatus: {type: string, enum: [filled, partial, queued, cancelled, refused, expired]}
+    EventType: {type: string, enum: [accepted, amended, cancelled, refused, filled, released, curtailed, expired]}
+    RefusalReason:
+      type: string
+      enum:
+        - quote_expired
+        - quote_unfillable
+        - duplicate_order_id
+        - unknown_order
+        - side_changed
+        - deadline_passed
+        - direction_unsupported
+        - too_many_orders
+        - device_removed
+    NodeKind: {type: string, enum: [gsp, substation, feeder]}
+    DeviceKind: {type: string, enum: [ev, heat_pump, battery, hot_water]}
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error: {type: string, description: "A stable code, such as invalid_input."}
+        message: {type: string}
+        field: {type: string}
+        value: {type: string}
+        expectedSequence: {type: integer, format: int64}
+        retryAfterMillis: {type: integer, format: int64}
+    Command:
+      type: object
+      required: [sequence, action, orderId]
+      properties:
+        sequence: {type: integer, format: int64, description: "The device's command number, from 1."}
+        action: {type: string, enum: [place, amend, cancel]}
+        orderId: {type: string}
+        side: {$ref: "#/components/schemas/Side", description: "Required to place."}
+        energyKwh: {type: number, description: "Required to place or amend. Includes what was delivered."}
+        earliestStart: {type: string, format: date-time, description: "Default: now."}
+        deadline: {type: string, format: date-time, description: "Required to place or amend."}
+        maxPowerKw: {type: number, description: "Required to place or amend."}
+        serviceLevel: {$ref: "#/components/schemas/ServiceLevel", description: "Required to place or amend."}
+        limitPricePerMwh: {type: number, description: "The worst acceptable price. Default: none."}
+        quoteVersion: {type: integer, format: int64, description: "Fill whole at this quote or be refused."}
+    Event:
+      type: object
+      required: [sequence, type, time, deviceId, feederId, orderId, status, filledKwh, queuedKwh, pendingReleaseKwh,
+        quoteVersion, quoteAgeMillis, changes]
+      properties:
+        sequence: {type: integer, format: int64, description: "The device's event number, from 1."}
+        type: {$ref: "#/components/schemas/EventType"}
+        time: {type: string, format: date-time}
+        deviceId: {type: string}
+        feederId: {type: string}
+        orderId: {type: string}
+        commandSequence: {type: integer, format: int64, description: "Present in a decision."}
+        status: {$ref: "#/components/schemas/OrderStatus"}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        filledKwh: {type: number}
+        queuedKwh: {type: number}
+        pendingReleaseKwh: {type: number, description: "Stays firm for now, because others rely on it."}
+        quoteVersion: {type: integer, format: int64}
+        quoteAgeMillis: {type: integer}
+        changes: {type: array, items: {$ref: "#/components/schemas/ScheduleChange"}}
+    ScheduleChange:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Fill"}]
+      required: [kind, energyKwh]
+      properties:
+        kind: {type: string, enum: [fill, release, curtailment]}
+        energyKwh: {type: number}
+    Fill:
+      type: object
+      required: [start, end, powerKw, amountGbp]
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        powerKw: {type: number}
+        amountGbp: {type: number}
+    EventPage:
+      type: object
+      required: [events, lastSequence]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        lastSequence: {type: integer, format: int64, description: "The device's newest event."}
+    NewDevice:
+      type: object
+      required: [deviceId, homeId, kind, maxImportKw, maxExportKw]
+      properties:
+        deviceId: {type: string}
+        homeId: {type: string}
+        kind: {$ref: "#/components/schemas/DeviceKind"}
+        maxImportKw: {type: number}
+        maxExportKw: {type: number}
+    Device:
+      type: object
+      allOf: [{$ref: "#/components/schemas/NewDevice"}]
+      required: [feederId]
+      properties:
+        feederId: {type: string}
+    DeviceDetail:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Device"}]
+      required: [removed, nextSequence, lastEventSequence, orders]
+      properties:
+        removed: {type: boolean}
+        nextSequence: {type: integer, format: int64}
+        lastEventSequence: {type: integer, format: int64}
+        orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+    Enrolment:
+      type: object
+      required: [devices]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/NewDevice"}}
+    FeederDevices:
+      type: object
+      required: [devices]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    HomeDevices:
+      type: object
+      required: [devices]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/DeviceDetail"}}
+    Order:
+      type: object
+      required: [orderId, status, side, energyKwh, filledKwh, deadline, maxPowerKw, serviceLevel, schedule]
+      properties:
+        orderId: {type: string}
+        status: {$ref: "#/components/schemas/OrderStatus"}
+        side: {$ref: "#/components/schemas/Side"}
+        energyKwh: {type: number}
+        filledKwh: {type: number}
+        earliestStart: {type: string, format: date-time}
+        deadline: {type: string, format: date-time}
+        maxPowerKw: {type: number}
+        serviceLevel: {$ref: "#/components/schemas/ServiceLevel"}
+        limitPricePerMwh: {type: number}
+        schedule: {type: array, items: {$ref: "#/components/schemas/Fill"}}
+    Explanation:
+      type: object
+      required: [feederId, order, rank, queuedAheadCount, homeShortfallPercent, levelShortfallPercent, advanceLimitKwh,
+        slots]
+      properties:
+        feederId: {type: string}
+        order: {$ref: "#/components/schemas/Order"}
+        rank: {type: integer, description: "A higher rank is served first."}
+        queuedAheadCount: {type: integer}
+        homeShortfallPercent: {type: number}
+        levelShortfallPercent: {type: number}
+        advanceLimitKwh: {type: number, description: "What the order may book ahead of an expected shortage."}
+        slots: {type: array, items: {$ref: "#/components/schemas/ExplainedSlot"}}
+    ExplainedSlot:
+      type: object
+      allOf: [{$ref: "#/components/schemas/SlotPrice"}]
+      required: [bookedKw, constraint]
+      properties:
+        bookedKw: {type: number}
+        constraint: {$ref: "#/components/schemas/Constraint"}
+        bindingMarketId: {type: string}
+    Constraint: {type: string, enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share]}
+    Statement:
+      type: object
+      required: [homeId, energyKwh, amountGbp, lines]
+      properties:
+        homeId: {type: string}
+        energyKwh: {type: number}
+        amountGbp: {type: number}
+        lines: {type: array, items: {$ref: "#/components/schemas/StatementLine"}}
+    StatementLine:
+      type: object
+      required: [deviceId, orderId, start, end, energyKwh, curtailedKwh, amountGbp]
+      properties:
+        deviceId: {type: string}
+        orderId: {type: string}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        energyKwh: {type: number}
+        curtailedKwh: {type: number}
+        amountGbp: {type: number}
+    Clock:
+      type: object
+      required: [time, speed]
+      properties:
+        time: {type: string, format: date-time}
+        speed: {type: number, description: "Market seconds per real second."}
+    Quote:
+      type: object
+      required: [marketId, version, ageMillis, boundaryAgeMillis, slots]
+      properties:
+        marketId: {type: string}
+        version: {type: integer, format: int64}
+        ageMillis: {type: integer, format: int64}
+        boundaryAgeMillis: {type: integer, format: int64, description: "The age of the parent's last signal."}
+        slots: {type: array, items: {$ref: "#/components/schemas/SlotPrice"}}
+    SlotPrice:
+      type: object
+      required: [start]
+      properties:
+        start: {type: string, format: date-time}
+        pricePerMwh: {type: number, description: "Energy price + import rent - export rent, if the slot is open."}
+        energyPricePerMwh: {type: number}
+        importRentPerMwh: {type: number}
+        exportRentPerMwh: {type: number}
+    Market:
+      type: object
+      required: [marketId, kind, quoting, cutOff, boundaryAgeMillis, deviceCount, liveOrderCount, queuedOrderCount,
+        flowKw, importLimitKw, exportLimitKw, pricePerMwh, peakLoadingPercent, change]
+      properties:
+        marketId: {type: string}
+        parentId: {type: string}
+        kind: {$ref: "#/components/schemas/NodeKind"}
+        quoting: {type: boolean}
+        cutOff: {type: boolean}
+        boundaryAgeMillis: {type: integer, format: int64}
+        deviceCount: {type: integer, format: int64}
+        liveOrderCount: {type: integer, format: int64}
+        queuedOrderCount: {type: integer, format: int64}
+        flowKw: {type: number}
+        importLimitKw: {type: number}
+        exportLimitKw: {type: number}
+        pricePerMwh: {type: number}
+        peakLoadingPercent: {type: number}
+        change: {$ref: "#/components/schemas/ChangeStatus"}
+    MarketPage:
+      type: object
+      required: [matchCount, unavailableShardIds, markets]
+      properties:
+        matchCount: {type: integer}
+        unavailableShardIds: {type: array, items: {type: integer}, description: "Their markets are missing."}
+        markets: {type: array, items: {$ref: "#/components/schemas/Market"}}
+    MarketDetail:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Market"}]
+      required: [childIds, marginKw, shortfallPercent, money, finalBefore, slots]
+      properties:
+        childIds: {type: array, items: {type: string}}
+        marginKw: {type: number}
+        shortfallPercent: {$ref: "#/components/schemas/ByServiceLevel"}
+        money: {$ref: "#/components/schemas/Money"}
+        finalBefore: {type: string, format: date-time, description: "Earlier slots are final."}
+        slots: {type: array, items: {$ref: "#/components/schemas/MarketSlot"}}
+    ByServiceLevel:
+      type: object
+      required: [gold, silver, bronze]
+      properties:
+        gold: {type: number}
+        silver: {type: number}
+        bronze: {type: number}
+    MarketSlot:
+      type: object
+      allOf: [{$ref: "#/components/schemas/SlotPrice"}]
+      required: [baseLoadKw, importFlow, exportFlow]
+      properties:
+        baseLoadKw: {type: number}
+        importFlow: {$ref: "#/components/schemas/Flow"}
+        exportFlow: {$ref: "#/components/schemas/Flow"}
+    Flow:
+      type: object
+      required: [limitKw, capacityKw, allowanceKw, targetKw, positionKw, exposureKw, queuedKw, curveKw]
+      properties:
+        limitKw: {type: number}
+        capacityKw: {type: number, description: "Limit minus base load and margin."}
+        allowanceKw: {type: number}
+        targetKw: {type: number}
+        positionKw: {type: number, description: "Committed flexible flow."}
+        exposureKw: {type: number, description: "A feeder's position, or the sum of the children's allowances."}
+        queuedKw: {type: number}
+        curveKw: {type: array, items: {type: number}}
+    Money:
+      type: object
+      required: [chargedGbp, paidToDevicesGbp, paidToSupplyGbp, congestionRentGbp]
+      properties:
+        chargedGbp: {type: number}
+        paidToDevicesGbp: {type: number}
+        paidToSupplyGbp: {type: number}
+        congestionRentGbp: {type: number}
+    Settlement:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/SettlementRow"}}
+    SettlementRow:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Money"}]
+      required: [slotStart, marketId]
+      properties:
+        slotStart: {type: string, format: date-time}
+        marketId: {type: string}
+    ChangeStatus:
+      type: object
+      required: [status, requestedVersion, effectiveVersion, excessKw, unreachableChildIds]
+      properties:
+        status: {type: string, enum: [pending, effective]}
+        requestedVersion: {type: integer, format: int64}
+        effectiveVersion: {type: integer, format: int64}
+        excessKw: {type: number}
+        unreachableChildIds: {type: array, items: {type: string}}
+    LimitChange:
+      type: object
+      required: [importLimitKw, exportLimitKw]
+      properties:
+        start: {type: string, format: date-time, description: "Default: now."}
+        end: {type: string, format: date-time, description: "Default: no end."}
+        importLimitKw: {type: number}
+        exportLimitKw: {type: number}
+    MarginChange:
+      type: object
+      required: [marginKw]
+      properties:
+        marginKw: {type: number}
+    BaseLoadChange:
+      type: object
+      required: [baseLoad]
+      properties:
+        baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}
+    BaseLoad:
+      type: object
+      required: [start, loadKw]
+      properties:
+        start: {type: string, format: date-time, description: "On a half hour."}
+        loadKw: {type: number}
+    Supply:
+      type: object
+      required: [slots]
+      properties:
+        slots: {type: array, items: {$ref: "#/components/schemas/SlotSupply"}}
+    SlotSupply:
+      type: object
+      required: [start, tranches]
+      properties:
+        start: {type: string, format: date-time}
+        tranches: {type: array, items: {$ref: "#/components/schemas/Tranche"}}
+    Tranche:
+      type: object
+      required: [pricePerMwh, quantityKw]
+      properties:
+        pricePerMwh: {type: number}
+        quantityKw: {type: number}
+    NewFeeder:
+      type: object
+      required: [marketId, parentId, importLimitKw, exportLimitKw]
+      properties:
+        marketId: {type: string}
+        parentId: {type: string}
+        importLimitKw: {type: number}
+        exportLimitKw: {type: number}
+        baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}
+    TokenScope:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [operator, read_only, aggregator]}
+        deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator's devices."}
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/TokenScope"}}
+    NewToken:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string}
+    Cluster:
+      type: object
+      required: [clusterId, healthy, loadPhase, nodes, shards]
+      properties:
+        clusterId: {type: string}
+        healthy: {type: boolean}
+        loadPhase: {type: string, enum: [empty, loading, loaded]}
+        nodes: {type: array, items: {$ref: "#/components/schemas/ClusterNode"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    ClusterNode:
+      type: object
+      required: [nodeId, host, httpPort, reachable]
+      properties:
+        nodeId: {type: string}
+        host: {type: string}
+        httpPort: {type: integer}
+        reachable: {type: boolean}
+    Shard:
+      type: object
+      required: [shardId, replicaNodeIds, marketCount, problems]
+      properties:
+        shardId: {type: integer}
+        leaderNodeId: {type: string}
+        replicaNodeIds: {type: array, items: {type: string}}
+        marketCount: {type: integer}
+        problems: {type: array, items: {type: string}}
