@@ -1,5 +1,10 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.cli.operator.DeviceCommand;
+import org.gridmarket.cli.operator.MarketCommands;
+import org.gridmarket.cli.operator.OrderCommand;
+import org.gridmarket.cli.operator.QueryCommands;
+import org.gridmarket.cli.operator.TokenCommand;
 import org.gridmarket.core.InvalidInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +20,20 @@ import picocli.CommandLine.ScopeType;
             ReplayCommand.class,
             AuditCommand.class,
             CommandLine.HelpCommand.class,
+            OrderCommand.class,
+            QueryCommands.ShowQuote.class,
+            QueryCommands.ExplainOrder.class,
+            QueryCommands.ListMarkets.class,
+            QueryCommands.ExportStatement.class,
+            QueryCommands.ExportSettlement.class,
+            MarketCommands.SetLimit.class,
+            MarketCommands.SetMargin.class,
+            MarketCommands.SetBaseLoad.class,
+            MarketCommands.PublishSupply.class,
+            MarketCommands.AddFeeder.class,
+            MarketCommands.SetParameters.class,
+            DeviceCommand.class,
+            TokenCommand.class,
             GenerateCommand.class,
             ValidateCommand.class,
             ImportCommand.class,

@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""Buys 30 kWh by 07:00 UTC for one device, and prints its schedule changes until the order is complete.
+
+Usage: charge_ev.py CLUSTER_JSON DEVICE_ID
+"""
+
+import json
+import ssl
+import sys
+import time
+from datetime import datetime, timedelta
+from http.client import HTTPException, HTTPResponse
+from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
+from urllib.parse import quote
+from urllib.request import Request, urlopen
+
+MAX_ATTEMPTS = 6
+RETRYABLE_STATUS_CODES = (429, 503)
+Json = dict[str, Any]
+
+
+def open_request(cluster: Json, path: str, body: Json | None = None, accept: str = "application/json") -> HTTPResponse:
+    """Tries the nodes in turn. Resending a command is safe, because its sequence makes it execute once."""
+    headers = {"Authorization": f"Bearer {cluster['operatorToken']}", "Accept": accept}
+    data = None if body is None else json.dumps(body).encode()
+    context = ssl.create_default_context(cadata=cluster.get("caCertificate"))
+    for attempt in range(MAX_ATTEMPTS):
+        url = cluster["nodes"][attempt % len(cluster["nodes"])]["httpUrl"] + path
+        try:
+            response: HTTPResponse = urlopen(Request(url, data, headers), timeout=60, context=context)
+            return response
+        except HTTPError as error:
+            if error.code not in RETRYABLE_STATUS_CODES:
+                sys.exit(f"error: {json.load(error)['message']}")
+            time.sleep(int(error.headers["Retry-After"]))
+        except (OSError, HTTPException) as error:
+            print(f"{url}: {error}", file=sys.stderr)
+    sys.exit(f"error: {path} failed {MAX_ATTEMPTS} times")
+
+
+def compute_deadline(now: datetime) -> datetime:
+    deadline = now.replace(hour=7, minute=0, second=0, microsecond=0)
+    return deadline if deadline > now else deadline + timedelta(days=1)
+
+
+def charge_device(cluster: Json, device_id: str) -> None:
+    device_path = f"/v1/devices/{quote(device_id, safe='')}"
+    device = json.load(open_request(cluster, device_path))
+    now = datetime.fromisoformat(json.load(open_request(cluster, "/v1/clock"))["time"])
+    command = {
+        "sequence": device["nextSequence"],
+        "action": "place",
+        "orderId": f"charge-{device['nextSequence']}",
+        "side": "buy",
+        "energyKwh": 30,
+        "deadline": compute_deadline(now).isoformat(),
+        "maxPowerKw": device["maxImportKw"],
+        "serviceLevel": "silver",
+    }
+    decision = json.load(open_request(cluster, f"{device_path}/commands", command))
+
+    # The decision is itself an event, so the stream starts with it.
+    events_path = f"{device_path}/events?after={decision['sequence'] - 1}"
+    for line in open_request(cluster, events_path, accept="text/event-stream"):
+        event = json.loads(line.removeprefix(b"data:")) if line.startswith(b"data:") else {}
+        if event.get("orderId") != command["orderId"]:
+            continue
+        for change in event["changes"]:
+            print(f"{change['kind']} {change['start']} {change['powerKw']:7.3f} kW {change['amountGbp']:6.2f} GBP")
+        print(f"{event['status']}: {event.get('reason') or str(event['filledKwh']) + ' kWh'}")
+        if event["status"] not in ("queued", "partial"):
+            return
+    sys.exit("error: the event stream ended before the order was complete")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    charge_device(json.loads(Path(sys.argv[1]).read_text(encoding="utf-8")), sys.argv[2])

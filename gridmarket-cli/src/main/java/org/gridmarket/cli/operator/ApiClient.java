@@ -1,0 +1,147 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.server.http.Json;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client of the HTTP API. It uses the first node that accepts a connection. */
+final class ApiClient {
+    private static final String JSON = "application/json";
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(45);
+
+    private final HttpClient httpClient;
+    private final List<String> nodeUrls;
+    private final String token;
+
+    ApiClient(ClusterFile cluster, String token) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        if (cluster.caCertificate() != null) {
+            builder.sslContext(createSslContext(cluster.caCertificate()));
+        }
+        this.httpClient = builder.build();
+        this.nodeUrls = cluster.nodes().stream().map(ClusterFile.Node::httpUrl).toList();
+        this.token = token;
+    }
+
+    /** Returns the path under {@code /v1} that consists of {@code segments}, each percent-encoded. */
+    static String formatPath(String... segments) {
+        return Arrays.stream(segments).map(ApiClient::encodeComponent).collect(Collectors.joining("/", "/v1/", ""));
+    }
+
+    static String formatQuery(Map<String, Object> parameters) {
+        return parameters.entrySet().stream()
+                .map(entry ->
+                        entry.getKey() + "=" + encodeComponent(entry.getValue().toString()))
+                .collect(Collectors.joining("&", "?", ""));
+    }
+
+    /** Returns a map of alternating names and values, without the names whose value is null. */
+    static Map<String, Object> collectFields(@Nullable Object... namesAndValues) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int index = 0; index < namesAndValues.length; index += 2) {
+            Object value = namesAndValues[index + 1];
+            if (value != null) {
+                fields.put(String.valueOf(namesAndValues[index]), value);
+            }
+        }
+        return fields;
+    }
+
+    JsonNode get(String target) {
+        return call("GET", target, null);
+    }
+
+    JsonNode call(String method, String target, @Nullable Object body) {
+        try (InputStream response = open(method, target, body, JSON)) {
+            return Json.parse(response.readAllBytes());
+        } catch (IOException exception) {
+            throw new ApiException(method + " " + target + " failed, and may or may not have executed: " + exception);
+        }
+    }
+
+    /** Returns the body of a successful response. Bad input, denied access or an unknown id is an {@link InvalidInputException}. */
+    InputStream open(String method, String target, @Nullable Object body, String mediaType) throws IOException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofString(Json.encode(body)))
+                .headers("Authorization", "Bearer " + token, "Accept", mediaType, "Content-Type", JSON)
+                .timeout(RESPONSE_TIMEOUT);
+        HttpResponse<InputStream> response = sendToAnyNode(request, target);
+        int status = response.statusCode();
+        if (status == 200) {
+            return response.body();
+        }
+        try (InputStream error = response.body()) {
+            String message = Json.parse(error.readAllBytes()).path("message").asText();
+            throw status == 429 || status >= 500 ? new ApiException(message) : new InvalidInputException(message);
+        }
+    }
+
+    private HttpResponse<InputStream> sendToAnyNode(HttpRequest.Builder request, String target) throws IOException {
+        for (String nodeUrl : nodeUrls) {
+            try {
+                return httpClient.send(
+                        request.uri(URI.create(nodeUrl + target)).build(), HttpResponse.BodyHandlers.ofInputStream());
+            } catch (ConnectException | HttpConnectTimeoutException exception) {
+                // The request was not sent, so trying the next node cannot repeat it.
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new IOException("interrupted", exception);
+            }
+        }
+        throw new ApiException("no node accepts connections at " + nodeUrls);
+    }
+
+    private static String encodeComponent(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    private static SSLContext createSslContext(String caCertificatePem) {
+        try {
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            trustStore.setCertificateEntry(
+                    "ca",
+                    CertificateFactory.getInstance("X.509")
+                            .generateCertificate(
+                                    new ByteArrayInputStream(caCertificatePem.getBytes(StandardCharsets.UTF_8))));
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(trustStore);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException exception) {
+            throw new InvalidInputException(
+                    ClusterFile.FILE_NAME + ": caCertificate is invalid: " + exception.getMessage(), exception);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.server.http.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options, output and exit codes that the commands of this package share. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class ApiCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--cluster",
+            required = true,
+            defaultValue = "${env:GRIDMARKET_CLUSTER}",
+            paramLabel = "FILE",
+            description = "The cluster.json file (default: the variable GRIDMARKET_CLUSTER).")
+    private Path clusterPath;
+
+    @Option(
+            names = "--token",
+            defaultValue = "${env:GRIDMARKET_TOKEN}",
+            paramLabel = "TOKEN",
+            description = "The bearer token (default: the variable GRIDMARKET_TOKEN, then the file's operator token).")
+    private @Nullable String token;
+
+    @Option(names = "--json", description = "Prints the API's JSON response.")
+    boolean printsJson;
+
+    /** Runs the command, and returns false for exit code 1. */
+    abstract boolean execute(ApiClient api) throws InterruptedException;
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        ClusterFile cluster = ClusterFile.read(clusterPath);
+        ApiClient api = new ApiClient(
+                cluster,
+                Objects.requireNonNullElse(token, cluster.operatorToken()).strip());
+        try {
+            return execute(api) ? ExitCode.OK : ExitCode.SOFTWARE;
+        } catch (ApiException exception) {
+            spec.commandLine().getErr().println("error: " + exception.getMessage());
+            return ExitCode.SOFTWARE;
+        } finally {
+            spec.commandLine().getOut().flush();
+        }
+    }
+
+    /** Prints {@code response}, and returns false if it is a refusal. */
+    final boolean printResponse(JsonNode response) {
+        spec.commandLine().getOut().print(printsJson ? Json.encode(response) + "\n" : TextRenderer.render(response));
+        return !response.path("status").asText().equals("refused");
+    }
+
+    /** Streams {@code target} to standard output as CSV, or as JSON under {@code --json}. */
+    final boolean printExport(ApiClient api, String target) {
+        String mediaType = printsJson ? "application/json" : "text/csv";
+        PrintWriter output = spec.commandLine().getOut();
+        try (Reader reader = new InputStreamReader(api.open("GET", target, null, mediaType), StandardCharsets.UTF_8)) {
+            reader.transferTo(output);
+        } catch (IOException exception) {
+            throw new ApiException("the export is incomplete: " + exception);
+        }
+        if (output.checkError() || System.out.checkError()) {
+            throw new ApiException("the export is incomplete: standard output is not writable");
+        }
+        return true;
+    }
+}

@@ -1,0 +1,77 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.network.DeviceKind;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code device} commands. */
+@Command(
+        name = "device",
+        description = "Shows, enrols or removes a device.",
+        subcommands = {DeviceCommand.Show.class, DeviceCommand.Enrol.class, DeviceCommand.Remove.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class DeviceCommand {
+    private abstract static class DeviceCall extends ApiCommand {
+        @Parameters(paramLabel = "DEVICE", description = "The device id.")
+        String deviceId;
+    }
+
+    @Command(name = "show", description = "Prints a device with its live orders and next sequence.")
+    static final class Show extends DeviceCall {
+        @Override
+        boolean execute(ApiClient api) {
+            JsonNode device = api.get(ApiClient.formatPath("devices", deviceId));
+            if (!printsJson) {
+                device.path("orders").forEach(order -> ((ObjectNode) order).remove("schedule"));
+            }
+            return printResponse(device);
+        }
+    }
+
+    @Command(name = "enrol", description = "Enrols a device on a feeder.")
+    static final class Enrol extends DeviceCall {
+        @Option(names = "--feeder", required = true, paramLabel = "MARKET", description = "The feeder's id.")
+        private String feederId;
+
+        @Option(names = "--home", required = true, paramLabel = "HOME", description = "The home id.")
+        private String homeId;
+
+        @Option(
+                names = "--kind",
+                required = true,
+                paramLabel = "KIND",
+                description = "ev, heat_pump, battery or hot_water.")
+        private DeviceKind kind;
+
+        @Option(names = "--max-import-kw", required = true, paramLabel = "KW", description = "The import rating.")
+        private String importKw;
+
+        @Option(
+                names = "--max-export-kw",
+                defaultValue = "0",
+                paramLabel = "KW",
+                description = "The export rating (default: 0).")
+        private String exportKw;
+
+        @Override
+        boolean execute(ApiClient api) {
+            Map<String, Object> device = ApiClient.collectFields("deviceId", deviceId, "homeId", homeId, "kind", kind);
+            device.putAll(Map.of("maxImportKw", importKw, "maxExportKw", exportKw));
+            return printResponse(api.call(
+                    "POST", ApiClient.formatPath("markets", feederId, "devices"), Map.of("devices", List.of(device))));
+        }
+    }
+
+    @Command(name = "remove", description = "Stops further fills for a device. Its firm fills and events remain.")
+    static final class Remove extends DeviceCall {
+        @Override
+        boolean execute(ApiClient api) {
+            return printResponse(api.call("DELETE", ApiClient.formatPath("devices", deviceId), null));
+        }
+    }
+}

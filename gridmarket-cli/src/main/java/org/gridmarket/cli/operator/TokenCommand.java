@@ -1,0 +1,60 @@
+package org.gridmarket.cli.operator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code token} commands. */
+@Command(
+        name = "token",
+        description = "Creates, lists or revokes bearer tokens.",
+        subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class TokenCommand {
+    @Command(name = "create", description = "Creates a token and prints it. It cannot be read again.")
+    static final class Create extends ApiCommand {
+        @Parameters(paramLabel = "NAME", description = "A unique name.")
+        private String name;
+
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "operator, read_only or aggregator.")
+        private String role;
+
+        @Option(
+                names = "--device-prefix",
+                paramLabel = "PREFIX",
+                description = "An aggregator owns the devices with this id prefix. May be repeated.")
+        private List<String> prefixes = new ArrayList<>();
+
+        @Override
+        boolean execute(ApiClient api) {
+            return printResponse(
+                    api.call("POST", "/v1/tokens", Map.of("name", name, "role", role, "deviceIdPrefixes", prefixes)));
+        }
+    }
+
+    @Command(name = "list", description = "Lists the names and scopes of the tokens.")
+    static final class ListAll extends ApiCommand {
+        @Override
+        boolean execute(ApiClient api) {
+            return printResponse(api.get("/v1/tokens"));
+        }
+    }
+
+    @Command(name = "revoke", description = "Revokes a token.")
+    static final class Revoke extends ApiCommand {
+        @Parameters(paramLabel = "NAME", description = "The token's name.")
+        private String name;
+
+        @Override
+        boolean execute(ApiClient api) {
+            return printResponse(api.call("DELETE", ApiClient.formatPath("tokens", name), null));
+        }
+    }
+}
