@@ -13,7 +13,6 @@ import org.gridmarket.scenario.result.FillsWriter;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.gridmarket.server.shard.EntryOutcome;
 import org.gridmarket.server.shard.ShardView;
-import org.gridmarket.server.shard.SkippedInputs;
 
 /** Recomputes fills.csv and settlement.csv from a stopped cluster's logs. */
 public final class Replay {
@@ -52,7 +51,7 @@ public final class Replay {
 
     private static ShardResult replayShard(StoredShard shard, FillSink sink) throws IOException {
         ShardResult result = new ShardResult(shard, sink);
-        ShardView finalView = shard.replay(result, new SkippedInputs());
+        ShardView finalView = shard.replay(result);
         result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
         return result;
     }

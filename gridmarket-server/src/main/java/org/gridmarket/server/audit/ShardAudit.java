@@ -23,7 +23,6 @@ import org.gridmarket.replication.LogComparison;
 import org.gridmarket.server.shard.EntryOutcome;
 import org.gridmarket.server.shard.ShardObserver;
 import org.gridmarket.server.shard.ShardView;
-import org.gridmarket.server.shard.SkippedInputs;
 
 /** Replays one shard, makes the checks that need no other shard, and passes its flows on to the {@link FlowMerger}. */
 final class ShardAudit implements StoredShard.Visitor {
@@ -59,9 +58,9 @@ final class ShardAudit implements StoredShard.Visitor {
     AuditReport.Totals run() throws IOException {
         LogComparison.listDisagreements(shard.listLogDirectories())
                 .forEach(description -> violations.add(Check.REPLICA_LOGS, description));
-        SkippedInputs skippedInputs = new SkippedInputs();
+
         try {
-            ShardView finalView = shard.replay(this, skippedInputs);
+            ShardView finalView = shard.replay(this);
             money.compare(finalView.listOpenSettlement(0, Long.MAX_VALUE));
             histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
         } finally {
@@ -73,7 +72,7 @@ final class ShardAudit implements StoredShard.Visitor {
                 entryCount,
                 events.getDecisionCount(),
                 events.getEventCount(),
-                skippedInputs.getCount(),
+                shard.loadSkippedInputs().getCount(),
                 events.getMaxQuoteAgeMillis());
     }
 

@@ -68,14 +68,16 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
         return replicas.stream().map(ShardDirectory::getLogDirectory).toList();
     }
 
+    SkippedInputs loadSkippedInputs() throws IOException {
+        return SkippedInputs.load(
+                replicas.stream().map(ShardDirectory::getSkippedInputsFile).toList());
+    }
+
     /** Applies the whole retained log, and returns the final state. */
-    ShardView replay(Visitor visitor, SkippedInputs skippedInputs) throws IOException {
-        for (ShardDirectory replica : replicas) {
-            skippedInputs.load(replica.getSkippedInputsFile());
-        }
+    ShardView replay(Visitor visitor) throws IOException {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
             SnapshotSource baseSnapshot = log.getBaseSnapshot();
-            EntryApplier applier = EntryApplier.load(baseSnapshot, skippedInputs, visitor);
+            EntryApplier applier = EntryApplier.load(baseSnapshot, loadSkippedInputs(), visitor);
             visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView());
             log.forEachEntry((index, term, data) -> {
                 LogEntry entry = EntryApplier.parseEntry(index, data);

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,7 +34,6 @@ public final class ShardReplica {
     /** A future, because the log can call back before {@link ReplicationHost#openLog} has returned it. */
     private final CompletableFuture<ReplicatedLog<Proposal>> log = new CompletableFuture<>();
 
-    private final SkippedInputs skippedInputs = new SkippedInputs();
     private final DivergenceDetector divergenceDetector = new DivergenceDetector();
     private final LongAdder entryCount = new LongAdder();
     private final LongAdder commandCount = new LongAdder();
@@ -41,6 +41,7 @@ public final class ShardReplica {
     private final LongAdder refusedCommandCount = new LongAdder();
     private volatile @Nullable ShardState state;
     private volatile @Nullable ShardLeader leader;
+    private volatile boolean diverged;
 
     ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
         this.shardId = shardId;
@@ -98,6 +99,7 @@ public final class ShardReplica {
         }
         LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
         if (divergence.outvoted()) {
+            diverged = true;
             divergenceDetector.reset();
             getLog().reportCorruption("the state hash at entry " + divergence.index() + " differs from the majority's");
         }
@@ -120,11 +122,19 @@ public final class ShardReplica {
     }
 
     private final class LogCallbacks implements StateMachine<Proposal> {
+        private SkippedInputs skippedInputs = new SkippedInputs();
+
         @Override
         public void restore(@Nullable SnapshotSource snapshot) throws IOException {
             closeState();
             divergenceDetector.reset();
-            skippedInputs.load(directory.getSkippedInputsFile());
+            Path skippedInputsFile = directory.getSkippedInputsFile();
+            if (diverged) {
+                // An input that failed on this replica alone may be the cause.
+                Files.deleteIfExists(skippedInputsFile);
+                diverged = false;
+            }
+            skippedInputs = SkippedInputs.load(List.of(skippedInputsFile));
             Path historyDirectory = Files.createDirectories(directory.getHistoryDirectory());
             if (snapshot == null) {
                 try (DirectoryStream<Path> files = Files.newDirectoryStream(historyDirectory)) {
@@ -136,6 +146,9 @@ public final class ShardReplica {
                 snapshot.restoreAppendOnlyFiles(historyDirectory);
             }
             EntryApplier applier = EntryApplier.load(snapshot, skippedInputs, node.observer());
+            if (skippedInputs.getCount() > 0) {
+                skippedInputs.save(skippedInputsFile);
+            }
             node.clock().observeStamp(applier.getView().queries().getMarketMillis());
             state = new ShardState(applier, new History(historyDirectory));
         }

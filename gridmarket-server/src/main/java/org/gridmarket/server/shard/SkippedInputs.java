@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.gridmarket.protocol.v1.log.SkippedInput;
@@ -19,6 +21,25 @@ import org.gridmarket.protocol.v1.log.SkippedInputList;
 public final class SkippedInputs {
 
     private final Map<Long, BitSet> stepsByIndex = new TreeMap<>();
+
+    /**
+     * Loads the files of one or more replicas, any of which may be missing. Of several replicas, two must list an input,
+     * because one that skipped it alone has diverged.
+     */
+    public static SkippedInputs load(List<Path> files) throws IOException {
+        SkippedInputs inputs = new SkippedInputs();
+        Map<SkippedInput, Integer> voteCounts = new HashMap<>();
+        for (Path file : files.stream().filter(Files::exists).toList()) {
+            SkippedInputList list = SkippedInputList.parseFrom(Files.readAllBytes(file));
+            FormatVersions.check(file.toString(), list.getFormatVersion(), FormatVersions.SKIPPED_INPUTS);
+            for (SkippedInput input : list.getInputsList()) {
+                if (voteCounts.merge(input, 1, Integer::sum) >= Math.min(2, files.size())) {
+                    inputs.add(input);
+                }
+            }
+        }
+        return inputs;
+    }
 
     void add(SkippedInput input) {
         stepsByIndex.computeIfAbsent(input.getIndex(), index -> new BitSet()).set(input.getStep());
@@ -37,15 +58,6 @@ public final class SkippedInputs {
         stepsByIndex.forEach((index, steps) -> steps.stream()
                 .forEach(step -> list.addInputsBuilder().setIndex(index).setStep(step)));
         return list.build();
-    }
-
-    /** Adds the inputs that {@code file} lists, if it exists. */
-    public void load(Path file) throws IOException {
-        if (Files.exists(file)) {
-            SkippedInputList list = SkippedInputList.parseFrom(Files.readAllBytes(file));
-            FormatVersions.check(file.toString(), list.getFormatVersion(), FormatVersions.SKIPPED_INPUTS);
-            list.getInputsList().forEach(this::add);
-        }
     }
 
     void save(Path file) throws IOException {

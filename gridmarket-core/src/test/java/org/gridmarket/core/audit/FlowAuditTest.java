@@ -1,0 +1,89 @@
+package org.gridmarket.core.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A root of 100 W in each direction, above two feeders of 80 W. */
+class FlowAuditTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final long MIDDLE_MILLIS = START_MILLIS + 900_000;
+    private static final long END_MILLIS = START_MILLIS + 1_800_000;
+
+    private final Violations violations = new Violations();
+    private final FlowAudit audit = new FlowAudit(violations);
+
+    @BeforeEach
+    void addNetwork() {
+        Network network = new Network(List.of(
+                new NetworkNode("a", "root", NodeKind.FEEDER, 80, 80),
+                new NetworkNode("root", null, NodeKind.GSP, 100, 100),
+                new NetworkNode("b", "root", NodeKind.FEEDER, 80, 80)));
+        for (NetworkNode node : network.getNodes()) {
+            audit.apply(Operation.AddMarket.of(network, node.id()));
+            audit.apply(new Operation.OpenMarket(node.id()));
+        }
+    }
+
+    @Test
+    void acceptsFlowsThatNetOrDoNotOverlap() {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.addChange("b", START_MILLIS, MIDDLE_MILLIS, 20);
+        audit.addChange("b", MIDDLE_MILLIS, END_MILLIS, -80);
+        audit.checkCommit();
+        audit.finish();
+
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @Test
+    void findsAnOverloadOfOneWattForOneSecondAtTheParent() {
+        audit.addChange("a", START_MILLIS, MIDDLE_MILLIS + 1000, -80);
+        audit.addChange("b", MIDDLE_MILLIS, END_MILLIS, -21);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "-101 W");
+    }
+
+    @Test
+    void findsHeadroomThatWasSoldAgainBeforeItsRelease() {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.addChange("b", START_MILLIS, END_MILLIS, 80);
+        audit.checkCommit();
+        audit.addChange("a", START_MILLIS, END_MILLIS, -80);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("160 W", "after a commit");
+    }
+
+    @Test
+    void appliesALowerLimitOnlyFromWhenItIsEffective() {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.apply(new Operation.SetLimit("root", START_MILLIS, END_MILLIS, 50, 50));
+        audit.checkCommit();
+        audit.addChange("a", MIDDLE_MILLIS, END_MILLIS, -29);
+        audit.markEffective("root", MIDDLE_MILLIS);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("51 W");
+    }
+
+    @Test
+    void countsASiblingsBaseLoadOnceItIsEffective() {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.apply(new Operation.SetBaseLoad("b", List.of(new BaseLoad(START_MILLIS, 21))));
+        audit.checkCommit();
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.markEffective("b", START_MILLIS - 60_000);
+        audit.checkCommit();
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "to 79 W");
+    }
+}

@@ -1,0 +1,215 @@
+package org.gridmarket.server.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.server.shard.ShardCluster.awaitCondition;
+import static org.gridmarket.server.shard.TestGrid.FAR_SHARD;
+import static org.gridmarket.server.shard.TestGrid.ROOT_SHARD;
+import static org.gridmarket.server.shard.TestGrid.createCommand;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.replication.ReplicationOptions;
+import org.gridmarket.scenario.result.FillSink;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.server.history.History;
+import org.gridmarket.server.shard.ShardCluster;
+import org.gridmarket.server.shard.ShardDirectory;
+import org.gridmarket.server.shard.ShardObserver;
+import org.gridmarket.server.shard.TestClient;
+import org.gridmarket.server.shard.TestGrid;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replay and audit of one recorded run, in which the supply point's limit binds and is then lowered. */
+class AuditTest {
+    @TempDir
+    static Path recordedDirectory;
+
+    @TempDir
+    static Path expectedDirectory;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void recordRun() throws IOException {
+        runCluster(recordedDirectory, ReplicationOptions.DEFAULTS, expectedDirectory);
+    }
+
+    @Test
+    void passesACorrectRun() {
+        AuditReport report = Audit.checkCluster(recordedDirectory);
+
+        assertThat(report.violations().listExamples()).isEmpty();
+        assertThat(report.totals().decisionCount()).isEqualTo(128);
+        assertThat(report.totals().eventCount()).isGreaterThan(128);
+        assertThat(report.checkedFromMillis()).isZero();
+    }
+
+    @Test
+    void replaysWhatTheClientsReceived() {
+        assertThat(Replay.writeResults(recordedDirectory, directory).fillCount())
+                .isPositive();
+
+        assertSameResults(directory, expectedDirectory);
+        assertThat(directory.resolve(FillsWriter.FILE_NAME)).content().contains("curtailment");
+    }
+
+    @Test
+    void replaysAndAuditsLogsThatHavePassedTheirRetention() throws IOException {
+        Path dataDirectory = directory.resolve("data");
+        runCluster(
+                dataDirectory,
+                ReplicationOptions.DEFAULTS.withArchiveRetention(Duration.ofMillis(1)),
+                directory.resolve("expected"));
+
+        AuditReport report = Audit.checkCluster(dataDirectory);
+        Replay.writeResults(dataDirectory, directory.resolve("replayed"));
+
+        assertThat(report.checkedFromMillis()).isPositive();
+        assertThat(report.violations().listExamples()).isEmpty();
+        assertSameResults(directory.resolve("replayed"), directory.resolve("expected"));
+    }
+
+    @Test
+    void findsAChangedByteInOneHistory() throws IOException {
+        copyRecordedRun();
+        Path segment = findHistorySegment();
+        byte[] bytes = Files.readAllBytes(segment);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(segment, bytes);
+
+        assertThat(listFailedChecks()).containsExactly(Check.HISTORY);
+    }
+
+    @Test
+    void findsStoredEventsThatTheLogDoesNotProduce() throws IOException {
+        copyRecordedRun();
+        Path segment = findHistorySegment();
+        Files.write(segment, Files.readAllBytes(segment), StandardOpenOption.APPEND);
+
+        assertThat(listFailedChecks()).containsExactly(Check.HISTORY);
+    }
+
+    @Test
+    void findsMessagesFromALogThatIsLost() throws IOException {
+        copyRecordedRun();
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            MoreFiles.deleteRecursively(getReplica(directory, nodeId).path());
+        }
+
+        assertThat(listFailedChecks()).containsExactly(Check.REPLICA_LOGS);
+    }
+
+    @Test
+    void findsAReplicaWithAnotherLog(@TempDir Path otherDirectory) throws IOException {
+        copyRecordedRun();
+        try (ShardCluster cluster = new ShardCluster(otherDirectory)) {
+            TestClient.loadGrid(cluster);
+            cluster.awaitHistory("a", FAR_SHARD);
+        }
+        MoreFiles.deleteRecursively(getReplica(directory, "a").getLogDirectory());
+        Files.move(
+                getReplica(otherDirectory, "a").getLogDirectory(),
+                getReplica(directory, "a").getLogDirectory());
+
+        assertThat(listFailedChecks()).contains(Check.REPLICA_LOGS);
+    }
+
+    @Test
+    void rejectsADirectoryWithoutShards() {
+        assertThatThrownBy(() -> Audit.checkCluster(directory))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("holds no shard");
+    }
+
+    /** Trades, and writes the result files from what the running cluster returns. */
+    private static void runCluster(Path dataDirectory, ReplicationOptions options, Path outputDirectory)
+            throws IOException {
+        try (ShardCluster cluster = new ShardCluster(dataDirectory, options, nodeId -> ShardObserver.NONE);
+                FillsWriter fills = new FillsWriter(outputDirectory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            submitForAllDevices(client, 1, 18_000);
+            cluster.takeSnapshots();
+            client.advanceToSlot(1);
+            cluster.takeSnapshots();
+            submitForAllDevices(client, 2, 17_000);
+            cluster.takeSnapshots();
+            long endMillis = TestGrid.START_MILLIS + TestGrid.SLOT_COUNT * TestGrid.SLOT_MILLIS;
+            client.applyOperations(
+                    ROOT_SHARD, List.of(new Operation.SetLimit("root", TestGrid.START_MILLIS, endMillis, 100_000, 0)));
+            awaitCondition()
+                    .until(() ->
+                            !client.getMarket("root").overview().changeStatus().isPending());
+            client.advanceToSlot(TestGrid.SLOT_COUNT);
+            FillSink sink = fills.createSink();
+            List<SettlementRow> rows = new ArrayList<>();
+            for (String feederId : List.of("near", "far")) {
+                listDeviceIds(feederId)
+                        .forEach(id -> client.listEvents(id, 0, 0).forEach(sink::addEvent));
+                rows.addAll(client.listSettlement(TestGrid.getShardId(feederId)));
+            }
+            fills.finish();
+            SettlementWriter.write(outputDirectory, rows);
+        }
+    }
+
+    private static void submitForAllDevices(TestClient client, long sequence, long energyWh) {
+        for (String feederId : List.of("near", "far")) {
+            client.submit(listDeviceIds(feederId).stream()
+                    .map(id -> createCommand(id, sequence, energyWh))
+                    .toList());
+        }
+    }
+
+    private static List<String> listDeviceIds(String feederId) {
+        return IntStream.range(0, 32).mapToObj(index -> feederId + "-" + index).toList();
+    }
+
+    private static void assertSameResults(Path actual, Path expected) {
+        for (String name : List.of(FillsWriter.FILE_NAME, SettlementWriter.FILE_NAME)) {
+            assertThat(actual.resolve(name)).hasSameTextualContentAs(expected.resolve(name));
+        }
+    }
+
+    private static ShardDirectory getReplica(Path dataDirectory, String nodeId) {
+        return ShardDirectory.of(dataDirectory.resolve(nodeId).resolve(ShardDirectory.PARENT_NAME), FAR_SHARD);
+    }
+
+    private void copyRecordedRun() throws IOException {
+        try (Stream<Path> paths = Files.walk(recordedDirectory)) {
+            for (Path path : paths.skip(1).toList()) {
+                Files.copy(path, directory.resolve(recordedDirectory.relativize(path)));
+            }
+        }
+    }
+
+    private Path findHistorySegment() throws IOException {
+        try (History history = new History(getReplica(directory, "b").getHistoryDirectory())) {
+            return history.listSegments().get(0).file();
+        }
+    }
+
+    private List<Check> listFailedChecks() {
+        Violations violations = Audit.checkCluster(directory).violations();
+        return Stream.of(Check.values())
+                .filter(check -> violations.getCount(check) > 0)
+                .toList();
+    }
+}

@@ -1,0 +1,165 @@
+package org.gridmarket.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.server.clock.ManualTime;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Drives a sequencer on virtual time, against a log that applies 50,000 commands a second. */
+class SequencerTest {
+    private static final long COMMAND_NANOS = 20_000;
+    private static final int COMMAND_BYTES = 45;
+    private static final long COMMIT_MILLIS = 3;
+
+    private final ManualTime time = new ManualTime();
+    private final VirtualScheduler scheduler = new VirtualScheduler();
+    private final VirtualLog log = new VirtualLog();
+    private final Sequencer sequencer = new Sequencer(log, time, scheduler);
+    private final Map<String, Long> maxLatencyMillis = new HashMap<>();
+    private final Map<String, Integer> refusalCounts = new HashMap<>();
+
+    @BeforeEach
+    void startSequencer() {
+        sequencer.start();
+    }
+
+    @Test
+    void proposesASingleCommandWithoutDelay() {
+        runLoad(1100, 0);
+        offerBatch("single", 1);
+        runLoad(100, 0);
+
+        assertThat(maxLatencyMillis).containsEntry("single", COMMIT_MILLIS);
+    }
+
+    @Test
+    void decidesATenfoldHerdWithinCapacityInFewEntries() {
+        runLoad(2000, 4);
+        int entryCountBefore = log.entryCount;
+        runLoad(10_000, 40);
+
+        assertThat(refusalCounts).isEmpty();
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(60);
+        assertThat(log.entryCount - entryCountBefore).isBetween(400, 700);
+    }
+
+    @Test
+    void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
+        for (int second = 0; second < 10; second++) {
+            runLoad(1000, 500);
+            offerBatch("single", 1);
+        }
+        runLoad(5000, 0);
+
+        assertThat(refusalCounts).containsOnlyKeys("herd");
+        assertThat(log.maxQuoteAgeMillis).isLessThan(500);
+        assertThat(maxLatencyMillis.get("single")).isLessThan(250);
+        assertThat(sequencer.getQueuedCommandCount()).isZero();
+    }
+
+    @Test
+    void failsQueuedBatchesWhenStopped() {
+        CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
+        sequencer.offerCommands("single", ScopedCommandBatch.getDefaultInstance(), 1, outcome);
+
+        sequencer.stop(new IllegalStateException("not the leader"));
+        runLoad(1000, 0);
+
+        assertThat(outcome).isCompletedExceptionally();
+        assertThat(log.entryCount).isZero();
+    }
+
+    private void runLoad(int durationMillis, int commandsPerMilli) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
+            if (commandsPerMilli > 0) {
+                offerBatch("herd", commandsPerMilli);
+            }
+            scheduler.runDueTask();
+            time.advance(1);
+            log.applyDueEntries();
+        }
+    }
+
+    private void offerBatch(String clientName, int commandCount) {
+        ScopedCommandBatch batch = ScopedCommandBatch.newBuilder()
+                .setCommands(ByteString.copyFrom(new byte[commandCount * COMMAND_BYTES]))
+                .build();
+        long sentMillis = time.getMonotonicMillis();
+        CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
+        var unused = outcome.thenRun(
+                () -> maxLatencyMillis.merge(clientName, time.getMonotonicMillis() - sentMillis, Math::max));
+        if (!sequencer.offerCommands(clientName, batch, commandCount, outcome)) {
+            refusalCounts.merge(clientName, 1, Integer::sum);
+        }
+    }
+
+    /** Holds the sequencer's one wake-up, and starts no thread. */
+    private final class VirtualScheduler extends ScheduledThreadPoolExecutor {
+        private Runnable task;
+        private long dueNanos = Long.MAX_VALUE;
+
+        VirtualScheduler() {
+            super(0);
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(Runnable command, long delay, TimeUnit unit) {
+            task = command;
+            dueNanos = time.getMonotonicNanos() + unit.toNanos(delay);
+            return null;
+        }
+
+        void runDueTask() {
+            while (dueNanos <= time.getMonotonicNanos()) {
+                dueNanos = Long.MAX_VALUE;
+                task.run();
+            }
+        }
+    }
+
+    private final class VirtualLog implements Sequencer.Environment {
+        private final NavigableMap<Long, Proposal> proposalsByAppliedNanos = new TreeMap<>();
+        private long busyUntilNanos;
+        private long tickMillis = time.getMonotonicMillis();
+        private long maxQuoteAgeMillis;
+        private int entryCount;
+
+        @Override
+        public OptionalLong findMarketMillis() {
+            return OptionalLong.of(0);
+        }
+
+        @Override
+        public void append(Proposal proposal) {
+            long committedNanos = time.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(COMMIT_MILLIS - 1);
+            busyUntilNanos = Math.max(busyUntilNanos, committedNanos) + 1 + proposal.commandCount * COMMAND_NANOS;
+            proposalsByAppliedNanos.put(busyUntilNanos, proposal);
+            entryCount++;
+        }
+
+        void applyDueEntries() {
+            maxQuoteAgeMillis = Math.max(maxQuoteAgeMillis, time.getMonotonicMillis() - tickMillis);
+            while (proposalsByAppliedNanos.floorKey(time.getMonotonicNanos()) != null) {
+                Proposal proposal = proposalsByAppliedNanos.pollFirstEntry().getValue();
+                tickMillis = proposal.entry.getTick() ? proposal.entry.getMonotonicMillis() : tickMillis;
+                List<BatchOutcome> outcomes = Collections.nCopies(proposal.entry.getCommandBatchesCount(), null);
+                proposal.complete(new EntryOutcome(
+                        null, List.of(), List.of(), outcomes, null, proposal.commandCount * COMMAND_NANOS));
+            }
+        }
+    }
+}
