@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a Raft group. All methods are thread-safe, and only {@link #close} blocks. Futures fail with {@link
+ * One replica of a Raft group. All methods are thread-safe, and none but {@link #close} blocks for longer than the
+ * fsync of a vote. Futures fail with {@link
  * ReplicationException} and complete on internal threads, which their callbacks must not block.
  *
  * @param <C> the context that a proposer attaches to an entry
@@ -25,7 +26,8 @@ public interface ReplicatedLog<C> extends AutoCloseable {
 
     /**
      * Completes, with a log index, when this replica has applied every entry that was committed before the call. Works
-     * on followers too, and costs one round trip to a majority.
+     * on followers too, and costs one round trip to a majority. The caller must still keep its read from overlapping
+     * a later {@link StateMachine#apply} or {@link StateMachine#restore}.
      */
     CompletableFuture<Long> requestReadBarrier();
 

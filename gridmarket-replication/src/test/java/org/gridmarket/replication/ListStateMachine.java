@@ -35,8 +35,13 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
         this.historyDirectory = historyDirectory;
     }
 
+    /** Excludes {@link #restore}, which can start again after a read barrier has completed. */
+    synchronized List<String> copyValues() {
+        return List.copyOf(values);
+    }
+
     @Override
-    public void restore(SnapshotSource snapshot) throws IOException {
+    public synchronized void restore(SnapshotSource snapshot) throws IOException {
         values.clear();
         if (snapshot == null) {
             FileUtils.cleanDirectory(Files.createDirectories(historyDirectory).toFile());

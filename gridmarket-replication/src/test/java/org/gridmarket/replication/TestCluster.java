@@ -222,7 +222,7 @@ final class TestCluster implements Closeable {
         for (String nodeId : nodeIds) {
             List<String> expected = List.copyOf(acknowledgedValues);
             waitFor(() -> isSuccessful(getNode(nodeId).log.requestReadBarrier()));
-            assertThat(List.copyOf(getNode(nodeId).stateMachine.values))
+            assertThat(getNode(nodeId).stateMachine.copyValues())
                     .as(nodeId)
                     .containsSubsequence(expected)
                     .doesNotHaveDuplicates();
