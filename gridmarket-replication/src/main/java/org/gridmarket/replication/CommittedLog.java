@@ -16,7 +16,6 @@ import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecordVisitor;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.StoredSnapshot;
-import org.gridmarket.replication.storage.StoredSnapshotSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gridmarket.replication.proto.ProbeReport;
-import org.gridmarket.replication.raft.RaftNode;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

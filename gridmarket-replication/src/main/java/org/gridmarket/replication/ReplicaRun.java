@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.gridmarket.replication.proto.ProbeReport;
-import org.gridmarket.replication.raft.RaftNode;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
@@ -171,8 +170,13 @@ final class ReplicaRun<C> {
         waitingFor = "its snapshot to load";
         RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
         ReplicaContext context = new ReplicaContext(
-                config.groupId(), config.transport(), config.options(), config.workers(), prepared, termination);
-        RaftNode<C> raftNode = new RaftNode<>(context, gate, config.stateMachine());
+                config.groupId(),
+                config.transport(),
+                config.options().electionTimeout(),
+                config.workers(),
+                prepared,
+                termination);
+        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
         try {
             raftNode.start();
             node = raftNode;

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftMessages;
-import org.gridmarket.replication.raft.RaftNode;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 

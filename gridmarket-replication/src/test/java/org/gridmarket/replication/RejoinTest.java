@@ -16,7 +16,7 @@ class RejoinTest extends ClusterFixture {
     private static final Duration SEVERAL_ELECTION_TIMEOUTS =
             TestCluster.OPTIONS.electionTimeout().multipliedBy(5);
 
-    /** Without the gate, b and c elect c, which overwrites the entries that only a and b had acknowledged. */
+    /** If b and c elected c, it would overwrite the entries that only a and b had acknowledged. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replicaThatLostEntriesWaitsForTheOnlyOtherCopy(boolean isDiskEmpty) throws IOException {

@@ -1,7 +1,5 @@
 package org.gridmarket.replication.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -10,29 +8,27 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 
 /** Converts between this module's types and the library's. A node id is the host of a library endpoint. */
-final class RaftConversions {
+public final class RaftConversions {
     private static final int UNUSED_PORT = 1;
 
     private RaftConversions() {}
 
-    static PeerId toPeerId(String nodeId) {
+    public static PeerId toPeerId(String nodeId) {
         return nodeId.isEmpty() ? PeerId.emptyPeer() : new PeerId(nodeId, UNUSED_PORT);
     }
 
-    static String toNodeId(PeerId peerId) {
+    public static String toNodeId(PeerId peerId) {
         return peerId.isEmpty() ? "" : peerId.getIp();
     }
 
-    static List<PeerId> toPeerIds(Collection<String> nodeIds) {
+    public static List<PeerId> toPeerIds(Collection<String> nodeIds) {
         return nodeIds.stream().map(RaftConversions::toPeerId).toList();
     }
 
@@ -66,7 +62,7 @@ final class RaftConversions {
         return entry;
     }
 
-    static GroupMembership toMembership(SnapshotMeta meta) {
+    public static GroupMembership toMembership(SnapshotMeta meta) {
         return toMembership(
                 meta.getPeersList(),
                 meta.getOldPeersList(),
@@ -87,24 +83,5 @@ final class RaftConversions {
         toPeerIds(manifest.getMembership().getMembersList()).forEach(peer -> meta.addPeers(peer.toString()));
         toPeerIds(manifest.getMembership().getOldMembersList()).forEach(peer -> meta.addOldPeers(peer.toString()));
         return meta.build();
-    }
-
-    static ReplicationException toException(Status status) {
-        ReplicationException.Reason reason = switch (status.getRaftError()) {
-            case EPERM -> ReplicationException.Reason.NOT_LEADER;
-            case EBUSY -> ReplicationException.Reason.BUSY;
-            default -> ReplicationException.Reason.UNAVAILABLE;
-        };
-        return new ReplicationException(reason, Objects.requireNonNullElse(status.getErrorMsg(), status.toString()));
-    }
-
-    static Closure toClosure(CompletableFuture<Void> future) {
-        return status -> {
-            if (status.isOk()) {
-                future.complete(null);
-            } else {
-                future.completeExceptionally(toException(status));
-            }
-        };
     }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * are handled in arrival order on one thread, because the library's handlers can block and the event loop must not.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes of each future reach a callback.
-final class RaftEndpoint {
+public final class RaftEndpoint {
     private static final int MAX_QUEUED_REQUESTS = 256;
 
     private record LeaderContact(String leaderId, long receivedNanos) {}
@@ -48,7 +48,7 @@ final class RaftEndpoint {
 
     private volatile @Nullable LeaderContact leaderContact;
 
-    RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
+    public RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
         this.context = context;
         this.node = node;
         this.gate = gate;
@@ -56,13 +56,12 @@ final class RaftEndpoint {
     }
 
     /** Returns this node if it leads, or else the leader that was heard within the election timeout. Takes no lock. */
-    @Nullable
-    String getLeaderId() {
+    public @Nullable String getLeaderId() {
         if (node.isLeader(false)) {
             return context.transport().getNodeId();
         }
         LeaderContact contact = leaderContact;
-        long timeoutNanos = context.options().electionTimeout().toNanos();
+        long timeoutNanos = context.electionTimeout().toNanos();
         return contact != null && System.nanoTime() - contact.receivedNanos() < timeoutNanos
                 ? contact.leaderId()
                 : null;
@@ -83,7 +82,7 @@ final class RaftEndpoint {
                 executor);
     }
 
-    CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
+    public CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
         if (!requestPermits.tryAcquire()) {
             throw new IOException("group " + context.groupId() + " has " + MAX_QUEUED_REQUESTS + " queued requests");
         }
@@ -162,7 +161,7 @@ final class RaftEndpoint {
     }
 
     /** Waits for the queued handlers, so that none touches the storage afterwards. */
-    void close() throws InterruptedException {
+    public void close() throws InterruptedException {
         executor.shutdown();
         executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
     }

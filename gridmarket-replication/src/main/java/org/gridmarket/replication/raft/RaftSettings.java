@@ -1,13 +1,18 @@
 package org.gridmarket.replication.raft;
 
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import java.time.Duration;
 
 /** The library's options, sized for a few groups on one core. */
-final class RaftSettings {
+public final class RaftSettings {
     /** How many entries a replica may lag and still be added to the membership or be given leadership. */
-    static final int MAX_CAUGHT_UP_LAG = 64;
+    public static final int MAX_CAUGHT_UP_LAG = 64;
+
+    // Limits on the entries that a leader has proposed but not yet applied.
+    public static final int MAX_PENDING_ENTRIES = 1024;
+    public static final long MAX_PENDING_BYTES = 64 << 20;
 
     private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
     private static final int ELECTION_JITTER_DIVISOR = 2;
@@ -19,9 +24,9 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static NodeOptions createNodeOptions(ReplicaContext context, RaftEndpoint endpoint, StateMachineDriver<?> driver) {
-        int electionTimeoutMillis =
-                Math.toIntExact(context.options().electionTimeout().toMillis());
+    public static NodeOptions createNodeOptions(
+            ReplicaContext context, RaftEndpoint endpoint, StateMachineAdapter driver) {
+        int electionTimeoutMillis = Math.toIntExact(context.electionTimeout().toMillis());
         NodeOptions options = new TransportRpcFactory.EndpointOptions(endpoint);
         options.setFsm(driver);
         options.setServiceFactory(new StorageFactory(context));
@@ -43,8 +48,8 @@ final class RaftSettings {
         options.setMaxReplicatorInflightMsgs(MAX_APPEND_REQUESTS_IN_FLIGHT);
         options.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);
         // Both exceed what can be uncommitted, or a follower could refuse the entry that commits the others.
-        options.setDisruptorBufferSize(2 * PendingAppends.MAX_COUNT);
-        options.setMaxLogsInMemoryBytes(2 * PendingAppends.MAX_BYTES);
+        options.setDisruptorBufferSize(2 * MAX_PENDING_ENTRIES);
+        options.setMaxLogsInMemoryBytes(2 * MAX_PENDING_BYTES);
         // Frames and records already carry a hardware CRC32C. The library's bytewise CRC64 would also cover an entry's
         // time in memory: turn it on for machines without ECC. Its cost is in journal/raft-library.md.
         options.setEnableLogEntryChecksum(false);

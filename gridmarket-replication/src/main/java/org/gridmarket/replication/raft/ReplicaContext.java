@@ -1,9 +1,9 @@
 package org.gridmarket.replication.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.transport.NodeTransport;
 
@@ -16,18 +16,18 @@ import org.gridmarket.replication.transport.NodeTransport;
 public record ReplicaContext(
         String groupId,
         NodeTransport transport,
-        ReplicationOptions options,
+        Duration electionTimeout,
         Executor workers,
         ReplicaStorage storage,
         CompletableFuture<Throwable> termination) {
     /** An action whose failure stops the replica. */
     @FunctionalInterface
-    interface CriticalAction {
+    public interface CriticalAction {
         void run() throws IOException;
     }
 
     /** Runs {@code action} and returns whether it succeeded. If not, the replica stops responding at once. */
-    boolean runOrFail(CriticalAction action) {
+    public boolean runOrFail(CriticalAction action) {
         try {
             action.run();
             return true;
@@ -37,7 +37,7 @@ public record ReplicaContext(
         }
     }
 
-    void requireRunning() throws IOException {
+    public void requireRunning() throws IOException {
         if (termination.isDone()) {
             throw new IOException("the replica of group " + groupId + " has stopped");
         }

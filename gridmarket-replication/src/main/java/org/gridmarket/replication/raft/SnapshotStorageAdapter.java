@@ -15,9 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a {@link SnapshotStore} to the library, which only passes the handles between its own parts. The files are
- * written by {@link StateMachineDriver} and copied by {@link SnapshotTransfer}, so the per-file methods are unused.
+ * written by {@code SnapshotBuilder} and copied by {@link SnapshotTransfer}, so the per-file methods are unused.
  */
-record SnapshotStorageAdapter(ReplicaContext context) implements SnapshotStorage {
+public record SnapshotStorageAdapter(ReplicaContext context) implements SnapshotStorage {
+    /** Returns the snapshot behind a handle that the library passed to the state machine. */
+    public static StoredSnapshot getSnapshot(SnapshotReader reader) {
+        return ((ReadHandle) reader).snapshot;
+    }
+
     @Override
     public boolean init(Void options) {
         return true;
@@ -58,8 +63,7 @@ record SnapshotStorageAdapter(ReplicaContext context) implements SnapshotStorage
     public void shutdown() {}
 
     static final class ReadHandle extends SnapshotReader {
-        final StoredSnapshot snapshot;
-
+        private final StoredSnapshot snapshot;
         private final ReplicaContext context;
         private final AtomicBoolean pinned;
 

@@ -22,7 +22,7 @@ import org.gridmarket.replication.transport.ChannelType;
 import org.jspecify.annotations.Nullable;
 
 /** Downloads a snapshot from the leader, one chunk at a time so that heartbeats on the same connection are not delayed. */
-final class SnapshotTransfer extends SnapshotCopier {
+public final class SnapshotTransfer extends SnapshotCopier {
     private static final int CHUNK_BYTES = 480 << 10;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
 
@@ -48,7 +48,7 @@ final class SnapshotTransfer extends SnapshotCopier {
     }
 
     /** Answers a read on the leader. A file is verified before its first chunk, so damage stops the replica that has it. */
-    static ByteString serveRead(ReplicaContext context, SnapshotReadRequest request) {
+    public static ByteString serveRead(ReplicaContext context, SnapshotReadRequest request) {
         StoredSnapshot snapshot = context.storage()
                 .snapshots()
                 .findPinned(request.getSnapshotIndex())

@@ -1,5 +1,2 @@
-/**
- * Internal: the only package that uses SOFAJRaft. It connects the library to this module's transport, storage and rejoin
- * gate through the library's extension points.
- */
+/** Internal: implements SOFAJRaft's extension points with this module's transport, storage and rejoin gate. */
 package org.gridmarket.replication.raft;

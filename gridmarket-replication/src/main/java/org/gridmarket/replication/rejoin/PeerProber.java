@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,6 +27,7 @@ public final class PeerProber {
 
     private final NodeTransport transport;
     private final ProbeRequest request;
+    private final Map<String, String> lastFailures = new HashMap<>();
 
     public PeerProber(NodeTransport transport, String groupId) {
         this.transport = transport;
@@ -57,9 +59,15 @@ public final class PeerProber {
                     reports.addReport(peerId, report);
                 }
             } catch (CompletionException e) {
-                LOG.debug("No rejoin report for group {} from node {}", request.getGroupId(), peerId, e);
+                logFailure(peerId, String.valueOf(e.getCause()));
             }
         });
+    }
+
+    private void logFailure(String peerId, String failure) {
+        if (!failure.equals(lastFailures.put(peerId, failure))) {
+            LOG.info("No rejoin report for group {} from node {}: {}", request.getGroupId(), peerId, failure);
+        }
     }
 
     private ProbeReport parseReport(ByteString response) {

@@ -9,13 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
 /** Builds a snapshot from the state machine's files, the log since the previous snapshot, and what that one retains. */
-public final class SnapshotBuilder implements SnapshotSink {
+public final class SnapshotBuilder {
     private final ReplicaStorage storage;
     private final long index;
     private final StoredSnapshot previous;
@@ -45,12 +44,12 @@ public final class SnapshotBuilder implements SnapshotSink {
         }
     }
 
-    @Override
+    /** Returns the directory for the state machine's files. */
     public Path getDirectory() {
         return staged.getSubdirectory(SnapshotFile.Kind.STATE, index);
     }
 
-    @Override
+    /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. */
     public void addAppendOnlyFile(Path path, long lengthBytes) throws IOException {
         SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
         boolean isUnchanged = known != null

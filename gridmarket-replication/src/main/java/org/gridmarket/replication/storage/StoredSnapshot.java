@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -48,6 +49,27 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
     /** Returns the index of the snapshot after which the archive starts; 0 if it starts at entry 1. */
     public long getBaseIndex() {
         return manifest.getKeptSnapshots(0).getIndex();
+    }
+
+    public Path getStateDirectory(long snapshotIndex) {
+        return getSubdirectory(SnapshotFile.Kind.STATE, snapshotIndex);
+    }
+
+    /** Replaces the content of {@code targetDirectory} by hard links to, or copies of, one snapshot's append-only files. */
+    public void restoreAppendOnlyFiles(long snapshotIndex, Path targetDirectory, boolean copiesFiles)
+            throws IOException {
+        DurableFiles.deleteChildren(Files.createDirectories(targetDirectory));
+        for (SnapshotFile file : listFiles(SnapshotFile.Kind.APPEND_ONLY, snapshotIndex)) {
+            Path target = targetDirectory.resolve(file.getName());
+            if (copiesFiles) {
+                Files.copy(getPath(file), target);
+            } else {
+                Files.createLink(target, getPath(file));
+            }
+            try (FileChannel channel = FileChannel.open(target, StandardOpenOption.WRITE)) {
+                channel.truncate(file.getLengthBytes());
+            }
+        }
     }
 
     List<SnapshotFile> listFiles(SnapshotFile.Kind kind, long snapshotIndex) {

@@ -58,9 +58,7 @@ class SnapshotStoreTest {
             StoredSnapshot snapshot = saveSnapshot(storage, 200);
 
             assertThat(listRetainedIndexes(storage)).containsExactly(4L, 5L);
-            assertThat(StoredSnapshotSource.openBaseState(snapshot)
-                            .getDirectory()
-                            .resolve("state"))
+            assertThat(snapshot.getStateDirectory(snapshot.getBaseIndex()).resolve("state"))
                     .hasContent("3");
             assertThat(TestFiles.findFiles(directory, ArchiveFiles.SUFFIX)).hasSize(2);
         }

@@ -1,4 +1,4 @@
-package org.gridmarket.replication.raft;
+package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
@@ -18,11 +18,13 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.gridmarket.replication.ReplicaStatus;
-import org.gridmarket.replication.ReplicationException;
-import org.gridmarket.replication.StateMachine;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
+import org.gridmarket.replication.raft.RaftConversions;
+import org.gridmarket.replication.raft.RaftEndpoint;
+import org.gridmarket.replication.raft.RaftSettings;
+import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.raft.SnapshotTransfer;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.ReportSet;
@@ -31,7 +33,7 @@ import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the library's Raft node. It is never restarted: a replica creates another after a failure. */
-public final class RaftNode<C> {
+final class RaftNode<C> {
     private static final long READ_BARRIER_TIMEOUT_MILLIS = 5_000;
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -44,7 +46,7 @@ public final class RaftNode<C> {
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
 
-    public RaftNode(ReplicaContext context, RejoinGate gate, StateMachine<C> stateMachine) {
+    RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
         this.context = context;
         this.gate = gate;
         this.stateMachine = stateMachine;
@@ -52,11 +54,11 @@ public final class RaftNode<C> {
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
         this.endpoint = new RaftEndpoint(context, node, gate);
         this.pendingAppends = new PendingAppends<>(stateMachine);
-        this.driver = new StateMachineDriver<>(context, node, stateMachine, pendingAppends);
+        this.driver = new StateMachineDriver<>(context, options, node, stateMachine, pendingAppends);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
-    public void start() throws IOException {
+    void start() throws IOException {
         if (context.storage().snapshots().getLatest() == null) {
             stateMachine.restore(null);
         }
@@ -68,14 +70,14 @@ public final class RaftNode<C> {
         NodeManager.getInstance().remove(node);
     }
 
-    public void stop() throws InterruptedException {
+    void stop() throws InterruptedException {
         node.shutdown();
         node.join();
         endpoint.close();
         pendingAppends.close();
     }
 
-    public void append(ByteBuffer data, long expectedTerm, C appendContext) {
+    void append(ByteBuffer data, long expectedTerm, C appendContext) {
         Closure callback;
         try {
             callback = pendingAppends.registerAppend(appendContext, data.remaining());
@@ -91,7 +93,7 @@ public final class RaftNode<C> {
         }
     }
 
-    public CompletableFuture<Long> requestReadBarrier() {
+    CompletableFuture<Long> requestReadBarrier() {
         if (!gate.isOpen()) {
             throw new ReplicationException(ReplicationException.Reason.UNAVAILABLE, "the replica is catching up");
         }
@@ -102,7 +104,7 @@ public final class RaftNode<C> {
                 if (status.isOk()) {
                     barrier.complete(index);
                 } else {
-                    barrier.completeExceptionally(RaftConversions.toException(status));
+                    barrier.completeExceptionally(RaftStatuses.toException(status));
                 }
             }
         });
@@ -110,7 +112,7 @@ public final class RaftNode<C> {
     }
 
     /** Asks the target first, because appends fail from the start of a transfer until the new leader has applied its log. */
-    public CompletableFuture<Void> transferLeadership(String nodeId) {
+    CompletableFuture<Void> transferLeadership(String nodeId) {
         if (!driver.isLeading()) {
             throw new ReplicationException(ReplicationException.Reason.NOT_LEADER, "the replica is not the leader");
         }
@@ -128,32 +130,31 @@ public final class RaftNode<C> {
                             }
                             Status status = node.transferLeadershipTo(RaftConversions.toPeerId(nodeId));
                             if (!status.isOk()) {
-                                throw RaftConversions.toException(status);
+                                throw RaftStatuses.toException(status);
                             }
                         },
                         context.workers());
     }
 
-    public CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
+    CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         node.changePeers(
-                new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds))),
-                RaftConversions.toClosure(result));
+                new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds))), RaftStatuses.toClosure(result));
         return result;
     }
 
-    public CompletableFuture<Void> takeSnapshot() {
+    CompletableFuture<Void> takeSnapshot() {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        context.workers().execute(() -> node.snapshot(RaftConversions.toClosure(result)));
+        context.workers().execute(() -> node.snapshot(RaftStatuses.toClosure(result)));
         return result;
     }
 
-    public CompletableFuture<ByteString> handleRaftRequest(String senderId, Message request) throws IOException {
+    CompletableFuture<ByteString> handleRaftRequest(String senderId, Message request) throws IOException {
         return endpoint.handleRequest(senderId, request);
     }
 
     /** Blocks on the disk. */
-    public ByteString readSnapshot(SnapshotReadRequest request) {
+    ByteString readSnapshot(SnapshotReadRequest request) {
         return SnapshotTransfer.serveRead(context, request);
     }
 
@@ -161,7 +162,7 @@ public final class RaftNode<C> {
      * Reports once the entries now in memory are durable. The prober may have acknowledged one of them before it
      * restarted, and a leader still counts that acknowledgment.
      */
-    public ProbeReport createReport() {
+    ProbeReport createReport() {
         long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT_NANOS;
         long lastIndex = node.getLastLogIndex();
         while (context.storage().getLastPosition().index() < Math.min(lastIndex, node.getLastLogIndex())) {
@@ -177,12 +178,13 @@ public final class RaftNode<C> {
                 .build();
     }
 
-    public @Nullable String getLeaderId() {
+    @Nullable
+    String getLeaderId() {
         return endpoint.getLeaderId();
     }
 
     /** Throws {@link IllegalStateException} if the node has stopped. */
-    public ReplicaStatus getStatus() {
+    ReplicaStatus getStatus() {
         ReplicaStorage storage = context.storage();
         List<String> members = Memberships.listMembers(storage.getMembership());
         ReplicaStatus.State state = getState();

@@ -1,7 +1,6 @@
-package org.gridmarket.replication.raft;
+package org.gridmarket.replication;
 
 import java.util.concurrent.ThreadLocalRandom;
-import org.gridmarket.replication.ReplicationOptions;
 
 /** Decides when enough entries were applied for a snapshot. Used on the apply thread only. */
 final class SnapshotTrigger {

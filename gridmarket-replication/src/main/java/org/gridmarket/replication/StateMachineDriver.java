@@ -1,4 +1,4 @@
-package org.gridmarket.replication.raft;
+package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
@@ -12,16 +12,18 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import org.gridmarket.replication.SnapshotTask;
-import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.raft.RaftConversions;
+import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.raft.SnapshotStorageAdapter;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.RetentionPolicy;
 import org.gridmarket.replication.storage.SnapshotBuilder;
 import org.gridmarket.replication.storage.StoredSnapshot;
-import org.gridmarket.replication.storage.StoredSnapshotSource;
 
 /** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
 final class StateMachineDriver<C> extends StateMachineAdapter {
@@ -32,16 +34,22 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final StateMachine<C> stateMachine;
     private final PendingAppends<C> pendingAppends;
     private final SnapshotTrigger snapshotTrigger;
+    private final Duration archiveRetention;
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private volatile boolean leading;
 
     StateMachineDriver(
-            ReplicaContext context, NodeImpl node, StateMachine<C> stateMachine, PendingAppends<C> pendingAppends) {
+            ReplicaContext context,
+            ReplicationOptions options,
+            NodeImpl node,
+            StateMachine<C> stateMachine,
+            PendingAppends<C> pendingAppends) {
         this.context = context;
         this.node = node;
         this.stateMachine = stateMachine;
         this.pendingAppends = pendingAppends;
-        this.snapshotTrigger = new SnapshotTrigger(context.options());
+        this.snapshotTrigger = new SnapshotTrigger(options);
+        this.archiveRetention = options.archiveRetention();
     }
 
     boolean isLeading() {
@@ -81,14 +89,14 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         context.requireRunning();
         snapshotTrigger.resetThresholds();
         LogPosition position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
-        RetentionPolicy policy = new RetentionPolicy(context.options().archiveRetention(), System.currentTimeMillis());
+        RetentionPolicy policy = new RetentionPolicy(archiveRetention, System.currentTimeMillis());
         // Created before the capture, so that a captured task always runs and can release what it holds.
         SnapshotBuilder builder =
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
             boolean saved = context.runOrFail(() -> {
-                task.writeTo(builder);
+                task.writeTo(new BuilderSink(builder));
                 waitUntilDurable(position);
                 builder.commitSnapshot();
             });
@@ -109,7 +117,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         snapshotTrigger.resetThresholds();
-        StoredSnapshot snapshot = ((SnapshotStorageAdapter.ReadHandle) reader).snapshot;
+        StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot)));
     }
 
@@ -147,5 +155,17 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     private static Status createStoppedStatus() {
         return new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
+    }
+
+    private record BuilderSink(SnapshotBuilder builder) implements SnapshotSink {
+        @Override
+        public Path getDirectory() {
+            return builder.getDirectory();
+        }
+
+        @Override
+        public void addAppendOnlyFile(Path file, long lengthBytes) throws IOException {
+            builder.addAppendOnlyFile(file, lengthBytes);
+        }
     }
 }

@@ -1,19 +1,15 @@
-package org.gridmarket.replication.raft;
+package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.gridmarket.replication.ReplicatedLog;
-import org.gridmarket.replication.ReplicationException;
-import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.raft.RaftSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the entries that were proposed but not yet applied, and returns each one's context exactly once. */
 final class PendingAppends<C> {
-    static final int MAX_COUNT = 1024;
-    static final long MAX_BYTES = 4L * ReplicatedLog.MAX_ENTRY_BYTES;
 
     private final StateMachine<C> stateMachine;
     private final Map<Closure, Proposal<C>> proposals = new LinkedHashMap<>();
@@ -35,7 +31,8 @@ final class PendingAppends<C> {
         if (closed) {
             throw createStoppedException();
         }
-        if (proposals.size() == MAX_COUNT || pendingBytes + sizeBytes > MAX_BYTES) {
+        if (proposals.size() == RaftSettings.MAX_PENDING_ENTRIES
+                || pendingBytes + sizeBytes > RaftSettings.MAX_PENDING_BYTES) {
             throw new ReplicationException(
                     ReplicationException.Reason.BUSY,
                     proposals.size() + " entries of " + pendingBytes + " bytes are not applied yet");
@@ -43,7 +40,7 @@ final class PendingAppends<C> {
         Closure callback = new Closure() {
             @Override
             public void run(Status status) {
-                failAppend(this, RaftConversions.toException(status));
+                failAppend(this, RaftStatuses.toException(status));
             }
         };
         proposals.put(callback, new Proposal<>(context, sizeBytes));

@@ -1,0 +1,39 @@
+package org.gridmarket.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.storage.StoredSnapshot;
+
+/** The state machine's view of one state in a {@link StoredSnapshot}. */
+record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesFiles) implements SnapshotSource {
+    /** Returns the latest state, for the replica that owns it. Append-only files are restored by hard link. */
+    static SnapshotSource openLatestState(StoredSnapshot snapshot) {
+        return new StoredSnapshotSource(snapshot, snapshot.manifest().getIndex(), false);
+    }
+
+    /** Returns the verified state at which the archive starts, for replay. Append-only files are restored by copy. */
+    static SnapshotSource openBaseState(StoredSnapshot snapshot) throws IOException {
+        for (SnapshotFile file : snapshot.manifest().getFilesList()) {
+            if (file.getSnapshotIndex() == snapshot.getBaseIndex()) {
+                snapshot.verifyFile(file);
+            }
+        }
+        return new StoredSnapshotSource(snapshot, snapshot.getBaseIndex(), true);
+    }
+
+    @Override
+    public long getIndex() {
+        return index;
+    }
+
+    @Override
+    public Path getDirectory() {
+        return snapshot.getStateDirectory(index);
+    }
+
+    @Override
+    public void restoreAppendOnlyFiles(Path directory) throws IOException {
+        snapshot.restoreAppendOnlyFiles(index, directory, copiesFiles);
+    }
+}
