@@ -25,11 +25,19 @@ final class FlowStep {
 
     void addChanges(DeviceEvent event) {
         for (int change = 0; change < event.getChangeCount(); change++) {
-            feederIds.add(event.getFeederId());
-            changes.add(event.getChangeStartMillis(change));
-            changes.add(event.getChangeEndMillis(change));
-            changes.add(event.getChangePowerWatts(change));
+            addChange(
+                    event.getFeederId(),
+                    event.getChangeStartMillis(change),
+                    event.getChangeEndMillis(change),
+                    event.getChangePowerWatts(change));
         }
+    }
+
+    void addChange(String feederId, long startMillis, long endMillis, long powerWatts) {
+        feederIds.add(feederId);
+        changes.add(startMillis);
+        changes.add(endMillis);
+        changes.add(powerWatts);
     }
 
     int getChangeCount() {

@@ -36,9 +36,14 @@ public final class ClockExchange {
     }
 
     /** Sends one request to each peer, without blocking. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A peer that does not answer contributes no sample.
     public void pollPeers() {
-        for (String peerId : selectPeers(nodeIds.get(), transport.getNodeId())) {
+        pollNodes(selectPeers(nodeIds.get(), transport.getNodeId()));
+    }
+
+    /** Sends one request to each of {@code peerIds}, without blocking. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A peer that does not answer contributes no sample.
+    public void pollNodes(List<String> peerIds) {
+        for (String peerId : peerIds) {
             long sentMillis = time.getMonotonicMillis();
             ByteString request = clock.createReading().toByteString();
             if (peerId.equals(transport.getNodeId())) {

@@ -48,7 +48,8 @@ final class UtcClock implements MarketClock {
         }
         // The transit time is not added, so a slow link can delay the close of a slot but never advance it.
         long nowMillis = time.getMonotonicMillis();
-        samplesByPeerId.put(peerId, new Sample(reading.getWallMillis() - nowMillis, nowMillis));
+        samplesByPeerId.merge(
+                peerId, new Sample(reading.getWallMillis() - nowMillis, nowMillis), UtcClock::selectSample);
         samplesByPeerId.values().removeIf(sample -> nowMillis - sample.monotonicMillis() > MAX_SAMPLE_AGE_MILLIS);
         // The wall clock is read first, so that a pause between the two readings also errs toward the past.
         long ownOffsetMillis = time.getWallMillis() - time.getMonotonicMillis();
@@ -60,5 +61,11 @@ final class UtcClock implements MarketClock {
         if (offsets.length > 2 || offsets[1] - offsets[0] <= MAX_DISAGREEMENT_MILLIS) {
             offsetMillis = OptionalLong.of(offsets[(offsets.length - 1) / 2]);
         }
+    }
+
+    /** Prefers the recent sample with the higher offset, which is the one that was delayed less. */
+    private static Sample selectSample(Sample older, Sample newer) {
+        boolean isRecent = newer.monotonicMillis() - older.monotonicMillis() < MAX_SAMPLE_AGE_MILLIS / 2;
+        return isRecent && older.offsetMillis() > newer.offsetMillis() ? older : newer;
     }
 }

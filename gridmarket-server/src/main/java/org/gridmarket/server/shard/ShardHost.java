@@ -66,11 +66,7 @@ public final class ShardHost implements AutoCloseable {
         this.node = new NodeContext(routing, router, clock, clockExchange, time, scheduler, observer);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
-        schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, () -> {
-            if (clock.findMarketMillis().isEmpty()) {
-                clockExchange.pollPeers();
-            }
-        });
+        schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
     }
 
@@ -147,11 +143,25 @@ public final class ShardHost implements AutoCloseable {
                 .setShardId(replica.getShardId())
                 .setHashes(replica.createHashReport())
                 .build();
-        for (String nodeId : node.routing().getReplicaNodeIds(replica.getShardId())) {
-            if (!nodeId.equals(transport.getNodeId())) {
-                send(nodeId, report);
-            }
+        listPeerIds(replica).forEach(nodeId -> send(nodeId, report));
+    }
+
+    /** Also asks the replicas' peers, so that a node that can win an election can always stamp entries. */
+    private void confirmClock() {
+        if (node.clock().findMarketMillis().isEmpty()) {
+            node.clockExchange().pollPeers();
+            node.clockExchange()
+                    .pollNodes(listReplicas().stream()
+                            .flatMap(replica -> listPeerIds(replica).stream())
+                            .distinct()
+                            .toList());
         }
+    }
+
+    private List<String> listPeerIds(ShardReplica replica) {
+        return node.routing().getReplicaNodeIds(replica.getShardId()).stream()
+                .filter(nodeId -> !nodeId.equals(transport.getNodeId()))
+                .toList();
     }
 
     private boolean send(String nodeId, PeerMessage message) {

@@ -157,7 +157,15 @@ public final class ShardReplica {
         public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
             long startNanos = System.nanoTime();
             LogEntry entry = proposal == null ? EntryApplier.parseEntry(index, data) : proposal.entry;
-            EntryOutcome outcome = applyOrRecordFailure(index, term, entry);
+            EntryOutcome outcome;
+            try {
+                outcome = applyOrRecordFailure(index, term, entry);
+            } catch (IOException | RuntimeException exception) {
+                if (proposal != null) {
+                    proposal.fail(createNotLeaderException());
+                }
+                throw exception;
+            }
             node.clock().observeStamp(entry.getMarketMillis());
             StateHash stateHash = outcome.stateHash();
             if (stateHash != null) {

@@ -53,14 +53,15 @@ class MarketClockTest {
     void haltsRatherThanGoesBackWhenAllClocksAreSetBack() {
         time.setWallMillis(NOW_MILLIS);
         receiveWallTime("b", NOW_MILLIS);
-        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS);
+        time.advance(3000);
+        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 3000);
         time.setWallMillis(NOW_MILLIS - 10_000);
         receiveWallTime("b", NOW_MILLIS - 10_000);
 
-        time.advance(9000);
-        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS);
+        time.advance(12_000);
+        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 3000);
         time.advance(2000);
-        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 1000);
+        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 4000);
     }
 
     @Test
