@@ -22,6 +22,9 @@ final class CommandQueue {
     static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
+    /** A malformed command can be 2 bytes long, but its answer is not. */
+    private static final int MIN_COMMAND_BYTES = 40;
+
     private final Map<String, Client> clientsByName = new HashMap<>();
     private final PriorityQueue<Client> clientsByTurn =
             new PriorityQueue<>(Comparator.comparingLong(client -> client.servedCount));
@@ -32,7 +35,7 @@ final class CommandQueue {
     record Submission(
             ScopedCommandBatch batch, int commandCount, long arrivalNanos, CompletableFuture<BatchOutcome> outcome) {
         int getBytes() {
-            return batch.getSerializedSize() + BATCH_OVERHEAD_BYTES;
+            return Math.max(batch.getSerializedSize(), commandCount * MIN_COMMAND_BYTES) + BATCH_OVERHEAD_BYTES;
         }
     }
 
