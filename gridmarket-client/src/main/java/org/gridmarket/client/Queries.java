@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.gridmarket.core.InvalidInputException;
@@ -168,11 +169,20 @@ public final class Queries {
 
     /** Returns the settlement of the slots, closed or open, that start in {@code [fromMillis, toMillis)}. */
     public CompletableFuture<Settlement> getSettlement(long fromMillis, long toMillis) {
+        return getRoutingTable()
+                .thenCompose(table -> getSettlement(table.shards().keySet(), fromMillis, toMillis));
+    }
+
+    /** As {@link #getSettlement(long, long)}, for the postings of the feeders on {@code shardIds} only. */
+    public CompletableFuture<Settlement> getSettlement(Set<Integer> shardIds, long fromMillis, long toMillis) {
         ListSettlementRequest.Builder request =
                 ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis);
-        return callAllShards(
-                        QueryServiceGrpc.getListSettlementMethod(),
-                        shardId -> request.setShardId(shardId).build())
+        return Futures.gather(
+                        shardIds,
+                        shardId -> callShard(
+                                shardId,
+                                QueryServiceGrpc.getListSettlementMethod(),
+                                id -> request.setShardId(id).build()))
                 .thenApply(Settlement::merge);
     }
 

@@ -12,7 +12,7 @@ import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.v1.ListSettlementResponse;
 
 /**
- * The settlement of all shards.
+ * The settlement of a set of shards.
  *
  * @param rows one row per slot and node, in that order
  * @param positionsByShardId the rows cover exactly each shard's events before this history position
