@@ -1,0 +1,321 @@
+package org.gridmarket.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.gridmarket.core.market.CommandOutcome;
+import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.ShardOutput;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.EventBatchWriter;
+import org.gridmarket.protocol.EventEncoder;
+import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.GetLeaderRequest;
+import org.gridmarket.protocol.v1.GetLeaderResponse;
+import org.gridmarket.protocol.v1.GetRoutingTableRequest;
+import org.gridmarket.protocol.v1.GetRoutingTableResponse;
+import org.gridmarket.protocol.v1.LocateDevicesRequest;
+import org.gridmarket.protocol.v1.LocateDevicesResponse;
+import org.gridmarket.protocol.v1.NotLeader;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.Overloaded;
+import org.gridmarket.protocol.v1.RoutingServiceGrpc;
+import org.gridmarket.protocol.v1.SubmitBatch;
+import org.gridmarket.protocol.v1.TradeItem;
+import org.gridmarket.protocol.v1.TradeRequest;
+import org.gridmarket.protocol.v1.TradeResponse;
+import org.gridmarket.protocol.v1.TradingServiceGrpc;
+import org.gridmarket.protocol.v1.UndecidedCommand;
+
+/** Two gRPC servers in front of one real market shard, with faults that a test triggers at exact points. */
+final class ScriptedCluster implements AutoCloseable {
+    static final String TOKEN = "valid";
+    static final String FEEDER_ID = "f";
+    static final int SHARD_ID = 1;
+
+    /** What the leader does with a batch. */
+    enum Step {
+        ANSWER,
+        /** Refuses the batch, but only once the next one has arrived. */
+        OVERLOAD_LATE,
+        OVERLOAD,
+        /** Executes the batch, then falls silent with its sockets open while the other node takes over. */
+        EXECUTE_AND_PAUSE,
+        EXECUTE_AND_STEP_DOWN,
+        IGNORE
+    }
+
+    /** The steps for the next batches. After them, every batch is answered. */
+    final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+
+    private final List<Server> servers = new ArrayList<>();
+    private final List<Integer> ports = new ArrayList<>();
+    private final List<byte[]> history = new ArrayList<>();
+    private final MarketShard shard = new MarketShard(new HistoryOutput());
+    private int leaderIndex;
+    private int pausedIndex = -1;
+    private long term = 1;
+
+    ScriptedCluster() throws IOException {
+        shard.advanceClock(1, 1_800_000, 0);
+        shard.apply(new Operation.AddMarket(
+                new NetworkNode(FEEDER_ID, "g", NodeKind.FEEDER, 100_000, 0), List.of("g"), List.of()));
+        shard.apply(new Operation.EnrolDevices(
+                FEEDER_ID,
+                Stream.of("d1", "d2")
+                        .map(id -> new Device(id, id, FEEDER_ID, DeviceKind.EV, 7000, 0))
+                        .toList()));
+        shard.apply(new Operation.OpenMarket(FEEDER_ID));
+        shard.tick();
+        for (int index = 0; index < 2; index++) {
+            servers.add(NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .addService(new Trading(index))
+                    .addService(new RoutingTableService())
+                    .intercept(new TokenCheck())
+                    .build()
+                    .start());
+            ports.add(servers.get(index).getPort());
+        }
+    }
+
+    ClientOptions createOptions() {
+        return ClientOptions.of(List.of(getAddress(0)), TOKEN);
+    }
+
+    synchronized int getEventCount() {
+        return history.size();
+    }
+
+    synchronized void killLeader() {
+        servers.get(leaderIndex).shutdownNow();
+        electOtherNode();
+    }
+
+    @Override
+    public void close() {
+        servers.forEach(Server::shutdownNow);
+    }
+
+    private String getAddress(int index) {
+        return "127.0.0.1:" + ports.get(index);
+    }
+
+    private void electOtherNode() {
+        leaderIndex = 1 - leaderIndex;
+        term++;
+    }
+
+    private BatchResult.Builder executeBatch(SubmitBatch batch) {
+        BatchResult.Builder result = BatchResult.newBuilder().setBatchId(batch.getBatchId());
+        CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
+        int startPosition = history.size();
+        for (int index = 0; index < reader.getCount(); index++) {
+            Command command = reader.readNext();
+            CommandOutcome outcome = shard.execute(command);
+            if (outcome instanceof CommandOutcome.Gap gap) {
+                result.addUndecidedBuilder().setIndex(index).setExpectedSequence(gap.expectedSequence());
+            } else if (outcome instanceof CommandOutcome.UnknownDevice) {
+                result.addUndecidedBuilder().setIndex(index).setUnknownDevice(true);
+            } else if (outcome instanceof CommandOutcome.Repeated) {
+                UndecidedCommand.Builder repeat =
+                        result.addUndecidedBuilder().setIndex(index).setPayloadConflict(true);
+                history.stream()
+                        .map(ByteString::copyFrom)
+                        .filter(event ->
+                                command.equals(DecodedEvent.decode(event).getCommand()))
+                        .forEach(repeat::setRepeatedDecision);
+            }
+        }
+        return result.setDecisions(readHistory(startPosition));
+    }
+
+    private EventBatch.Builder readHistory(long fromPosition) {
+        EventBatchWriter writer = new EventBatchWriter();
+        for (int position = (int) fromPosition; position < history.size(); position++) {
+            writer.add(position, history.get(position), 0, history.get(position).length);
+        }
+        return writer.finish();
+    }
+
+    private static <T> void sendResponse(StreamObserver<T> observer, T response) {
+        observer.onNext(response);
+        observer.onCompleted();
+    }
+
+    private final class HistoryOutput implements ShardOutput {
+        private final EventEncoder encoder = new EventEncoder();
+
+        @Override
+        public long onEvent(DeviceEvent event) {
+            int length = encoder.encode(event);
+            history.add(Arrays.copyOf(encoder.getBytes(), length));
+            return history.size() - 1;
+        }
+
+        @Override
+        public void onMessage(MarketMessage message) {}
+    }
+
+    private static final class TokenCheck implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            if (("Bearer " + TOKEN)
+                    .equals(headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)))) {
+                return next.startCall(call, headers);
+            }
+            call.close(Status.UNAUTHENTICATED, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+    }
+
+    private final class RoutingTableService extends RoutingServiceGrpc.RoutingServiceImplBase {
+        @Override
+        public void getRoutingTable(GetRoutingTableRequest request, StreamObserver<GetRoutingTableResponse> observer) {
+            GetRoutingTableResponse.Builder table =
+                    GetRoutingTableResponse.newBuilder().setVersion(1);
+            table.addNodesBuilder().setNodeId("n0").setGrpcAddress(getAddress(0));
+            table.addNodesBuilder().setNodeId("n1").setGrpcAddress(getAddress(1));
+            table.addShardsBuilder().setShardId(SHARD_ID).addAllReplicaNodeIds(List.of("n0", "n1"));
+            table.addMarketsBuilder()
+                    .setMarketId(FEEDER_ID)
+                    .setKind(OperationProto.NodeKind.NODE_KIND_FEEDER)
+                    .setShardId(SHARD_ID);
+            sendResponse(observer, table.build());
+        }
+    }
+
+    private final class Trading extends TradingServiceGrpc.TradingServiceImplBase {
+        private final int nodeIndex;
+
+        Trading(int nodeIndex) {
+            this.nodeIndex = nodeIndex;
+        }
+
+        @Override
+        public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
+            return new TradeStream(nodeIndex, observer);
+        }
+
+        @Override
+        public void getLeader(GetLeaderRequest request, StreamObserver<GetLeaderResponse> observer) {
+            synchronized (ScriptedCluster.this) {
+                if (nodeIndex != pausedIndex) {
+                    sendResponse(
+                            observer,
+                            GetLeaderResponse.newBuilder()
+                                    .setLeaderNodeId("n" + leaderIndex)
+                                    .setTerm(term)
+                                    .build());
+                }
+            }
+        }
+
+        @Override
+        public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
+            synchronized (ScriptedCluster.this) {
+                LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder();
+                request.getDeviceIdsList().stream()
+                        .map(shard.getQueries()::findDevice)
+                        .filter(Objects::nonNull)
+                        .forEach(detail -> response.addDevicesBuilder()
+                                .setDeviceId(detail.device().id())
+                                .setFeederId(FEEDER_ID)
+                                .setNextSequence(detail.nextSequence()));
+                if (nodeIndex != pausedIndex) {
+                    sendResponse(observer, response.build());
+                }
+            }
+        }
+    }
+
+    private final class TradeStream implements StreamObserver<TradeRequest> {
+        private final int nodeIndex;
+        private final StreamObserver<TradeResponse> observer;
+        private final TradeResponse.Builder response = TradeResponse.newBuilder();
+        private boolean subscribed;
+
+        TradeStream(int nodeIndex, StreamObserver<TradeResponse> observer) {
+            this.nodeIndex = nodeIndex;
+            this.observer = observer;
+        }
+
+        @Override
+        public void onNext(TradeRequest request) {
+            synchronized (ScriptedCluster.this) {
+                if (nodeIndex == leaderIndex && request.hasBatch()) {
+                    runStep(Objects.requireNonNullElse(steps.poll(), Step.ANSWER), request.getBatch());
+                } else if (nodeIndex == leaderIndex && request.getOpen().hasEvents()) {
+                    subscribed = true;
+                    sendItem(TradeItem.newBuilder()
+                            .setEvents(readHistory(request.getOpen().getEvents().getFromPosition())
+                                    .setWatermark(history.size())));
+                }
+                if (nodeIndex != leaderIndex && nodeIndex != pausedIndex) {
+                    sendItem(TradeItem.newBuilder().setNotLeader(NotLeader.getDefaultInstance()));
+                }
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+
+        private void runStep(Step step, SubmitBatch batch) {
+            TradeItem.Builder refusal = TradeItem.newBuilder()
+                    .setOverloaded(Overloaded.newBuilder()
+                            .setBatchId(batch.getBatchId())
+                            .setRetryAfterMillis(20));
+            switch (step) {
+                case ANSWER -> {
+                    BatchResult.Builder result = executeBatch(batch);
+                    if (subscribed) {
+                        result.getDecisionsBuilder().setWatermark(history.size());
+                    }
+                    sendItem(TradeItem.newBuilder().setResult(result));
+                }
+                case OVERLOAD_LATE -> response.addItems(refusal);
+                case OVERLOAD -> sendItem(refusal);
+                case EXECUTE_AND_PAUSE, EXECUTE_AND_STEP_DOWN -> {
+                    executeBatch(batch);
+                    pausedIndex = step == Step.EXECUTE_AND_PAUSE ? nodeIndex : -1;
+                    electOtherNode();
+                }
+                case IGNORE -> {}
+            }
+        }
+
+        private void sendItem(TradeItem.Builder item) {
+            observer.onNext(response.addItems(item).build());
+            response.clear();
+        }
+    }
+}
