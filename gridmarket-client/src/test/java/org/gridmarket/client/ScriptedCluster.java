@@ -175,7 +175,7 @@ final class ScriptedCluster implements AutoCloseable {
         public long onEvent(DeviceEvent event) {
             int length = encoder.encode(event);
             history.add(Arrays.copyOf(encoder.getBytes(), length));
-            return history.size() - 1;
+            return history.size() - 1L;
         }
 
         @Override

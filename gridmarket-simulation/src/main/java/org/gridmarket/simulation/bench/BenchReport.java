@@ -1,0 +1,158 @@
+package org.gridmarket.simulation.bench;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.audit.Violations;
+
+/** The figures of a run, as the JSON file that docs/benchmark.md describes. */
+public final class BenchReport {
+    private static final ObjectMapper MAPPER =
+            new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+    private static final String RAW_FIELD = "raw";
+    private static final double TARGET_P99_MILLIS = 100;
+
+    private final BenchResult result;
+    private final Measurements measurements;
+    private final LoadProfile load;
+    private final Period measured;
+    private final Violations finalViolations = new Violations();
+
+    /** If {@code result} covers all load machines, this also checks the limits of the nodes that span shards. */
+    public BenchReport(BenchScenario scenario, BenchResult result) {
+        this.result = result;
+        measurements = result.measurements;
+        load = result.settings.load();
+        measured = Period.sum(measurements.seconds().subList(load.warmUpSeconds(), load.computeTotalSeconds()));
+        if (result.coversAllPartitions()) {
+            LimitAudit.checkFinalSchedule(scenario, measurements.flows(), finalViolations);
+        }
+    }
+
+    /** Reads the raw results from a file that {@link #write} wrote. */
+    public static BenchResult readResult(Path path) {
+        try {
+            return MAPPER.readerFor(BenchResult.class).at("/" + RAW_FIELD).readValue(path.toFile());
+        } catch (IOException exception) {
+            throw new InvalidInputException(
+                    path + ": cannot read a benchmark result: " + exception.getMessage(), exception);
+        }
+    }
+
+    public void write(Path path) throws IOException {
+        ObjectNode json = buildSummary();
+        addPeriod(json.putObject("warmUp"), Period.sum(measurements.seconds().subList(0, load.warmUpSeconds())));
+        ArrayNode series = json.putArray("timeSeries");
+        for (int index = 0; index < load.computeTotalSeconds(); index++) {
+            Period second = measurements.seconds().get(index);
+            addPeriod(
+                    series.addObject()
+                            .put("second", index - load.warmUpSeconds())
+                            .put("decisionsReceived", second.decisionsReceived),
+                    second);
+        }
+        json.putPOJO(RAW_FIELD, result);
+        MAPPER.writerWithDefaultPrettyPrinter().writeValue(path.toFile(), json);
+    }
+
+    /** Returns whether every command got a decision and no check failed. A slow run can still be correct. */
+    public boolean isCorrect() {
+        return countViolations() == 0 && Period.sum(measurements.seconds()).failures == 0;
+    }
+
+    /** Returns the headline figures, one per line. */
+    public String formatSummary() {
+        return buildSummary().properties().stream()
+                .map(field -> String.format(Locale.ROOT, "%-28s %s%n", field.getKey(), field.getValue()))
+                .collect(Collectors.joining());
+    }
+
+    ObjectNode buildSummary() {
+        // A backlog lengthens the period, so a cluster that falls behind is not credited with the offered rate.
+        double elapsedSeconds =
+                Math.max(load.durationSeconds(), getTotal(Total.MAX_DECISION_TIME_MICROS) / 1e6 - load.warmUpSeconds());
+        double commandsPerSecond = (measured.getCommandCount() - measured.failures) / elapsedSeconds;
+        Servers servers = result.settings.servers();
+        ObjectNode json = MAPPER.createObjectNode()
+                .put("commandsPerSecond", Math.round(commandsPerSecond))
+                .put(
+                        "commandsPerSecondPerCore",
+                        Math.round(commandsPerSecond / servers.nodes() / servers.coresPerNode()));
+        addPeriod(json, measured);
+        json.put("maxQuoteAgeMillis", getTotal(Total.MAX_QUOTE_AGE_MILLIS))
+                .put("maxExecutedQuoteAgeMillis", getTotal(Total.MAX_EXECUTED_QUOTE_AGE_MILLIS))
+                .put("violations", countViolations());
+        ArrayNode examples = json.putArray("violationExamples");
+        measurements.violationExamples().forEach(examples::add);
+        finalViolations.listExamples().forEach(examples::add);
+        json.put(
+                "meetsLatencyTarget",
+                result.coversAllPartitions()
+                        && isCorrect()
+                        && measured.overloadRefusals == 0
+                        && measured.computeLatencyMillis(99) <= TARGET_P99_MILLIS);
+        addWorkload(json);
+        addResources(json);
+        json.set("settings", MAPPER.valueToTree(result.settings));
+        return json;
+    }
+
+    private void addWorkload(ObjectNode json) {
+        long commandCount = measured.getCommandCount();
+        json.put("energyServedPercent", divide(100 * getTotal(Total.FIRM_WH), getTotal(Total.REQUESTED_WH)))
+                .put("liveOrders", getTotal(Total.LIVE_ORDERS))
+                .put("marketRefusals", getTotal(Total.MARKET_REFUSALS))
+                .put("eventsPerCommand", divide(getTotal(Total.EVENTS), commandCount))
+                .put("scheduleChangesPerCommand", divide(getTotal(Total.SCHEDULE_CHANGES), commandCount))
+                .put("quotesPerSecond", getTotal(Total.QUOTES) / load.durationSeconds());
+        json.putObject("mixPercent")
+                .put("place", divide(100 * getTotal(Total.PLACES), commandCount))
+                .put("amend", divide(100 * getTotal(Total.AMENDMENTS), commandCount))
+                .put("cancel", divide(100 * getTotal(Total.CANCELS), commandCount));
+        json.putObject("bindingLimits")
+                .put("feeder", getTotal(Total.BINDING_FEEDERS))
+                .put("substation", getTotal(Total.BINDING_SUBSTATIONS))
+                .put("gsp", getTotal(Total.BINDING_ROOTS));
+    }
+
+    private void addResources(ObjectNode json) {
+        if (measurements.totals().containsKey(Total.MAX_SERVER_CPU_MILLIS)) {
+            long cpuMillis = getTotal(Total.MAX_SERVER_CPU_MILLIS);
+            json.put("serverCpuSeconds", divide(cpuMillis, 1000))
+                    .put("serverCpuMicrosPerCommand", divide(1000 * cpuMillis, measured.decisionsReceived));
+        }
+        json.put("generatorCpuSeconds", divide(getTotal(Total.GENERATOR_CPU_MILLIS), 1000))
+                .put("generatorGcMillis", getTotal(Total.GENERATOR_GC_MILLIS))
+                .put("maxSendLagMillis", divide(getTotal(Total.MAX_SEND_LAG_MICROS), 1000))
+                .put("bookFillSeconds", divide(getTotal(Total.MAX_BOOK_FILL_MILLIS), 1000));
+    }
+
+    private static void addPeriod(ObjectNode json, Period period) {
+        json.put("commands", period.getCommandCount())
+                .put("p50Millis", period.computeLatencyMillis(50))
+                .put("p99Millis", period.computeLatencyMillis(99))
+                .put("p999Millis", period.computeLatencyMillis(99.9))
+                .put("maxMillis", period.computeLatencyMillis(100))
+                .put("overloadRefusals", period.overloadRefusals)
+                .put("failures", period.failures);
+    }
+
+    private long countViolations() {
+        return getTotal(Total.VIOLATIONS) + finalViolations.getTotalCount();
+    }
+
+    private long getTotal(Total total) {
+        return measurements.getTotal(total);
+    }
+
+    /** Returns the quotient to two decimal places, or 0 if {@code divisor} is 0. */
+    private static double divide(long dividend, long divisor) {
+        return divisor == 0 ? 0 : Math.round(100.0 * dividend / divisor) / 100.0;
+    }
+}

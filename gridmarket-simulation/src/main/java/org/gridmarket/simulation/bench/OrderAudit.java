@@ -1,0 +1,203 @@
+package org.gridmarket.simulation.bench;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.EventAudit;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds each order's schedule from its events, and checks it against the order's window, power, energy and limit
+ * price and the device's rating. It is not thread-safe.
+ */
+final class OrderAudit {
+    /** A change starts on the next whole second, so until then the previous terms apply. */
+    private static final long NOTICE_MILLIS = 1000;
+
+    private static final class DeviceOrders {
+        final long maxImportWatts;
+        final long maxExportWatts;
+
+        @Nullable
+        Order first;
+
+        DeviceOrders(Device device) {
+            maxImportWatts = device.maxImportWatts();
+            maxExportWatts = device.maxExportWatts();
+        }
+
+        @Nullable
+        Order find(String orderId) {
+            Order order = first;
+            while (order != null && !order.id.equals(orderId)) {
+                order = order.next;
+            }
+            return order;
+        }
+
+        void remove(Order removed) {
+            if (first == removed) {
+                first = removed.next;
+            }
+            for (Order order = first; order != null; order = order.next) {
+                if (order.next == removed) {
+                    order.next = removed.next;
+                }
+            }
+        }
+
+        PowerSteps sumSchedules() {
+            if (first != null && first.next == null) {
+                return first.schedule;
+            }
+            PowerSteps sum = new PowerSteps();
+            for (Order order = first; order != null; order = order.next) {
+                sum.addAll(order.schedule);
+            }
+            return sum;
+        }
+    }
+
+    /** Copies its terms, because retaining an object per amendment would lengthen the load generator's GC pauses. */
+    private static final class Order {
+        final String id;
+        final PowerSteps schedule = new PowerSteps();
+
+        @Nullable
+        Order next;
+
+        int sign;
+        long energyWh;
+        long earliestStartMillis;
+        long deadlineMillis;
+        long maxPowerWatts;
+        int limitPrice;
+        long filledWh;
+
+        Order(String id, @Nullable Order next) {
+            this.id = id;
+            this.next = next;
+        }
+
+        void setTerms(OrderTerms terms) {
+            sign = terms.side().getDirection().getSign();
+            energyWh = terms.energyWh();
+            earliestStartMillis = terms.earliestStartMillis();
+            deadlineMillis = terms.deadlineMillis();
+            maxPowerWatts = terms.maxPowerWatts();
+            limitPrice = terms.limitPrice();
+        }
+    }
+
+    private final Violations violations;
+    private final Map<String, DeviceOrders> ordersByDeviceId = new HashMap<>();
+
+    OrderAudit(List<Device> devices, Violations violations) {
+        this.violations = violations;
+        devices.forEach(device -> ordersByDeviceId.put(device.id(), new DeviceOrders(device)));
+    }
+
+    void accept(DeviceEvent event) {
+        DeviceOrders device = ordersByDeviceId.get(event.getDeviceId());
+        if (device != null && event.getType() == EventType.ACCEPTED) {
+            device.first = new Order(event.getOrderId(), device.first);
+        }
+        Order order = device == null ? null : device.find(event.getOrderId());
+        if (device == null || order == null || event.getType() == EventType.REFUSED) {
+            if (event.getChangeCount() > 0) {
+                report(Check.SCHEDULE, event, "changes the schedule of an order that is not live");
+            }
+            return;
+        }
+        Command command = event.getCommand();
+        if (command != null && command.terms() != null) {
+            order.setTerms(command.terms());
+        } else if (command != null) {
+            order.energyWh = 0;
+        }
+        checkEnergy(event, order, applyChanges(event, order));
+        checkPower(event, order, device);
+        if (order.energyWh == 0
+                && event.getPendingReleaseWh() == 0
+                && order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
+            device.remove(order);
+        }
+    }
+
+    /** Adds the live orders' number, requested energy and firm energy to {@code totals}. */
+    void addBookTotals(Map<Total, Long> totals) {
+        for (DeviceOrders device : ordersByDeviceId.values()) {
+            for (Order order = device.first; order != null; order = order.next) {
+                Total.LIVE_ORDERS.addTo(totals, Long.signum(order.energyWh));
+                Total.REQUESTED_WH.addTo(totals, order.energyWh);
+                Total.FIRM_WH.addTo(totals, Math.min(order.filledWh, order.energyWh));
+            }
+        }
+    }
+
+    /** Returns whether any change is a fill. */
+    private boolean applyChanges(DeviceEvent event, Order order) {
+        boolean hasFill = false;
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            int watts = event.getChangePowerWatts(index);
+            order.schedule.add(event.getChangeStartMillis(index), event.getChangeEndMillis(index), watts);
+            order.filledWh += (long) order.sign * event.getChangeEnergyWh(index);
+            // The benchmark changes no limit, so nothing may be curtailed.
+            FillKind expectedKind = order.sign * watts > 0 ? FillKind.FILL : FillKind.RELEASE;
+            if (event.getChangeKind(index) != expectedKind) {
+                report(Check.SCHEDULE, event, "has a " + event.getChangeKind(index) + " of " + watts + " W");
+            } else if (expectedKind == FillKind.FILL) {
+                hasFill = true;
+                checkFill(event, index, order);
+            }
+        }
+        return hasFill;
+    }
+
+    private void checkFill(DeviceEvent event, int index, Order order) {
+        if (event.getChangeStartMillis(index) < order.earliestStartMillis
+                || event.getChangeEndMillis(index) > order.deadlineMillis) {
+            report(Check.SCHEDULE, event, "fills outside the order's window");
+        }
+        if (order.limitPrice != OrderTerms.NO_LIMIT_PRICE
+                && event.getChangeAmount(index) > (long) order.limitPrice * event.getChangeEnergyWh(index)) {
+            report(Check.MONEY, event, "fills at a price worse than the limit price " + order.limitPrice);
+        }
+    }
+
+    private void checkEnergy(DeviceEvent event, Order order, boolean hasFill) {
+        if (event.getFilledWh() != order.filledWh) {
+            report(
+                    Check.SCHEDULE,
+                    event,
+                    "reports " + event.getFilledWh() + " Wh filled; the changes sum to " + order.filledWh + " Wh");
+        }
+        if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + event.getPendingReleaseWh())) {
+            report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");
+        }
+    }
+
+    private void checkPower(DeviceEvent event, Order order, DeviceOrders device) {
+        long boundWatts = order.energyWh == 0 ? 0 : order.sign * order.maxPowerWatts;
+        if (event.getPendingReleaseWh() == 0
+                && !order.schedule.isWithin(
+                        Math.min(0, boundWatts), Math.max(0, boundWatts), event.getTimeMillis() + NOTICE_MILLIS)) {
+            report(Check.SCHEDULE, event, "leaves the order's power outside 0 to " + boundWatts + " W");
+        }
+        if (!device.sumSchedules().isWithin(-device.maxExportWatts, device.maxImportWatts, event.getTimeMillis())) {
+            report(Check.SCHEDULE, event, "exceeds the device's rating");
+        }
+    }
+
+    private void report(Check check, DeviceEvent event, String problem) {
+        violations.add(check, EventAudit.describeEvent(event) + " " + problem);
+    }
+}

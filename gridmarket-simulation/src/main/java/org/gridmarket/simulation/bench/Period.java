@@ -1,0 +1,74 @@
+package org.gridmarket.simulation.bench;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** The commands that were due in one period of a run. It is not thread-safe. */
+final class Period {
+    /** Latencies are kept to within 1%, and percentiles round up. */
+    private static final int SIGNIFICANT_DIGITS = 2;
+
+    /** One value per command, from its intended send time to its result. */
+    private final Histogram latencyMicros = new Histogram(SIGNIFICANT_DIGITS);
+
+    /** The commands that ended without a decision. */
+    @JsonProperty
+    long failures;
+
+    /** The refusals that arrived in the period. */
+    @JsonProperty
+    long overloadRefusals;
+
+    /** The decisions that arrived in the period, whenever their commands were due. */
+    @JsonProperty
+    long decisionsReceived;
+
+    @JsonCreator
+    static Period decode(@JsonProperty("latencyMicros") String histogram) throws DataFormatException {
+        Period period = new Period();
+        period.latencyMicros.add(Histogram.fromString(histogram));
+        return period;
+    }
+
+    static Period sum(List<Period> periods) {
+        Period sum = new Period();
+        for (Period period : periods) {
+            sum.latencyMicros.add(period.latencyMicros);
+            sum.failures += period.failures;
+            sum.overloadRefusals += period.overloadRefusals;
+            sum.decisionsReceived += period.decisionsReceived;
+        }
+        return sum;
+    }
+
+    static List<Period> createSeconds(LoadProfile profile) {
+        return Stream.generate(Period::new).limit(profile.computeTotalSeconds()).toList();
+    }
+
+    void recordLatency(long nanos) {
+        latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
+    }
+
+    long getCommandCount() {
+        return latencyMicros.getTotalCount();
+    }
+
+    double computeLatencyMillis(double percentile) {
+        return latencyMicros.getValueAtPercentile(percentile) / 1000.0;
+    }
+
+    @JsonProperty("latencyMicros")
+    String encodeHistogram() {
+        ByteBuffer buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity());
+        int length = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
+        return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+    }
+}

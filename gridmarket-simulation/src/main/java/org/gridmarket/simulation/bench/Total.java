@@ -1,0 +1,35 @@
+package org.gridmarket.simulation.bench;
+
+import java.util.Map;
+
+/** A figure that combines across shards and load machines, as a sum or, if its name starts with MAX, as a maximum. */
+enum Total {
+    PLACES,
+    AMENDMENTS,
+    CANCELS,
+    MARKET_REFUSALS,
+    EVENTS,
+    SCHEDULE_CHANGES,
+    QUOTES,
+    LIVE_ORDERS,
+    REQUESTED_WH,
+    FIRM_WH,
+    BINDING_FEEDERS,
+    BINDING_SUBSTATIONS,
+    BINDING_ROOTS,
+    VIOLATIONS,
+    GENERATOR_CPU_MILLIS,
+    GENERATOR_GC_MILLIS,
+    /** Each load machine that can read it reads the same sum over all nodes. */
+    MAX_SERVER_CPU_MILLIS,
+    MAX_QUOTE_AGE_MILLIS,
+    MAX_EXECUTED_QUOTE_AGE_MILLIS,
+    MAX_SEND_LAG_MICROS,
+    MAX_BOOK_FILL_MILLIS,
+    /** From the start of the warm-up. */
+    MAX_DECISION_TIME_MICROS;
+
+    void addTo(Map<Total, Long> totals, long value) {
+        totals.merge(this, value, name().startsWith("MAX_") ? Math::max : Long::sum);
+    }
+}
