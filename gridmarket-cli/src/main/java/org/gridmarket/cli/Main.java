@@ -1,5 +1,7 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.cli.cluster.ClusterCommand;
+import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.DeviceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
 import org.gridmarket.cli.operator.OrderCommand;
@@ -38,6 +40,8 @@ import picocli.CommandLine.ScopeType;
             ValidateCommand.class,
             ImportCommand.class,
             SimulateCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
             FleetCommand.class,
             MergeCommand.class,
         })

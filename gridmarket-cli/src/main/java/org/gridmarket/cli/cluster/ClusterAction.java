@@ -1,0 +1,30 @@
+package org.gridmarket.cli.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.server.launcher.ClusterException;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that reports a cluster's failure as one line and exit code 1. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class ClusterAction implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    /** Runs the command, and returns false for exit code 1. */
+    abstract boolean execute(PrintWriter output) throws IOException, InterruptedException;
+
+    @Override
+    public Integer call() throws Exception {
+        try {
+            return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
+        } catch (ClusterException | ClientException exception) {
+            spec.commandLine().getErr().println("error: " + exception.getMessage());
+            return ExitCode.SOFTWARE;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package org.gridmarket.cli.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterMonitor;
+import org.gridmarket.server.launcher.ClusterSpecification;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.launcher.ScenarioLoader;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code cluster} commands. */
+@Command(
+        name = "cluster",
+        description = "Starts, stops, creates, loads or inspects a cluster.",
+        subcommands = {
+            ClusterCommand.Start.class,
+            ClusterCommand.Stop.class,
+            ClusterCommand.Status.class,
+            ClusterCommand.Init.class,
+            ClusterCommand.Load.class
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ClusterCommand {
+    /** The options that both ways of creating a cluster share. */
+    static final class CreationOptions {
+        @Option(
+                names = "--base-port",
+                paramLabel = "P",
+                description = "The first port; each node on a host takes three (default: ${DEFAULT-VALUE}).")
+        int basePort = ClusterSpecification.DEFAULT_BASE_PORT;
+
+        @Option(names = "--tls", description = "Uses TLS on loopback too. Elsewhere it is always on.")
+        boolean tls;
+
+        @Mixin
+        ClockOptions clock;
+    }
+
+    /** Names an existing cluster. */
+    static final class ClusterOption {
+        @Option(
+                names = {"--cluster", "--data-directory"},
+                required = true,
+                defaultValue = "${env:GRIDMARKET_CLUSTER}",
+                paramLabel = "PATH",
+                description = "The cluster.json file or its directory (default: the variable GRIDMARKET_CLUSTER).")
+        private Path path;
+
+        ClusterFile readClusterFile() {
+            return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
+        }
+    }
+
+    @Command(
+            name = "start",
+            description =
+                    "Starts local nodes, loads a scenario, and returns when every market quotes. On existing data it resumes.")
+    static final class Start extends ClusterAction {
+        @Option(
+                names = "--data-directory",
+                required = true,
+                paramLabel = "D",
+                description = "Holds the cluster's files.")
+        private Path dataDirectory;
+
+        @Option(
+                names = "--scenario",
+                paramLabel = "SCENARIO",
+                description = "The scenario directory. Optional when resuming.")
+        private @Nullable Path scenarioDirectory;
+
+        @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes (default: 3).")
+        private @Nullable Integer nodeCount;
+
+        @Option(
+                names = "--jvm-option",
+                paramLabel = "OPTION",
+                description = "For the nodes, as in --jvm-option=-Xmx1g.")
+        private List<String> jvmOptions = new ArrayList<>();
+
+        @Mixin
+        private CreationOptions creation;
+
+        @Override
+        boolean execute(PrintWriter output) throws IOException, InterruptedException {
+            Scenario scenario = scenarioDirectory == null ? null : Scenario.open(scenarioDirectory);
+            LocalClusterOptions options = LocalClusterOptions.create(dataDirectory)
+                    .withJvmOptions(jvmOptions)
+                    .withMode(LocalClusterOptions.Mode.DETACHED_PROCESSES);
+            ClusterDirectory directory = new ClusterDirectory(dataDirectory);
+            if (directory.hasCluster()) {
+                checkNodeCount(directory.readBundles().size());
+                output.println("Resuming the cluster in " + dataDirectory + ", with its own ports and clock.");
+            } else if (scenario == null) {
+                throw new InvalidInputException(
+                        "directory " + dataDirectory + " has no cluster, so --scenario is required");
+            } else {
+                options = options.withNodeCount(nodeCount == null ? options.nodeCount() : nodeCount)
+                        .withBasePort(creation.basePort)
+                        .withClock(creation.clock.createDefinition(scenario))
+                        .withTls(creation.tls);
+            }
+            LocalCluster cluster = LocalCluster.start(options, scenario);
+            printReadiness(output, cluster.getClusterFile());
+            output.println("Addresses and the operator token are in " + cluster.getClusterFilePath());
+            return true;
+        }
+
+        private void checkNodeCount(int existingCount) {
+            if (nodeCount != null && nodeCount != existingCount) {
+                throw new InvalidInputException("--nodes is " + nodeCount + ", but the cluster in " + dataDirectory
+                        + " has " + existingCount + " nodes");
+            }
+        }
+    }
+
+    @Command(name = "stop", description = "Stops the local nodes and keeps their data.")
+    static final class Stop extends ClusterAction {
+        @Option(
+                names = "--data-directory",
+                required = true,
+                paramLabel = "D",
+                description = "Holds the cluster's files.")
+        private Path dataDirectory;
+
+        @Override
+        boolean execute(PrintWriter output) throws IOException {
+            LocalCluster.open(dataDirectory).close();
+            output.println("No node in " + dataDirectory + " is running now.");
+            return true;
+        }
+    }
+
+    @Command(
+            name = "status",
+            description = "Shows each shard's leader and what it waits for. Exits with 1 if anything is missing.")
+    static final class Status extends ClusterAction {
+        private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+        @Mixin
+        private ClusterOption cluster;
+
+        @Override
+        boolean execute(PrintWriter output) {
+            try (GridClient client = GridClient.create(
+                    ClientOptions.of(cluster.readClusterFile()).withTimeout(TIMEOUT))) {
+                ClusterStatus status = Futures.await(ClusterMonitor.requestStatus(client));
+                StatusTable.printStatus(output, status);
+                return ClusterMonitor.listProblems(status).isEmpty();
+            }
+        }
+    }
+
+    @Command(
+            name = "init",
+            description = "Creates a cluster for several machines: cluster.json, and a bundle for each node.")
+    static final class Init extends ClusterAction {
+        @Option(
+                names = "--hosts",
+                required = true,
+                split = ",",
+                paramLabel = "HOST",
+                description = "One name or IP address per node. Each three in a row hold the same shards.")
+        private List<String> hosts;
+
+        @Option(names = "--output-directory", required = true, paramLabel = "D", description = "Receives the files.")
+        private Path outputDirectory;
+
+        @Option(
+                names = "--spare-nodes",
+                paramLabel = "N",
+                description = "Gives at least the last N nodes no shard (default: 0).")
+        private int spareCount;
+
+        @Mixin
+        private CreationOptions creation;
+
+        @Override
+        boolean execute(PrintWriter output) throws IOException {
+            ClusterDirectory directory = new ClusterDirectory(outputDirectory);
+            directory.createCluster(new ClusterSpecification(
+                    hosts, creation.basePort, spareCount, creation.clock.createDefinition(null), creation.tls));
+            output.println("Copy each bundle to its host, and run 'gridmarket node BUNDLE' there:");
+            for (ClusterFile.Node node :
+                    ClusterFile.read(directory.getClusterFilePath()).nodes()) {
+                output.println("  " + directory.getBundleDirectory(node.id()) + "  " + node.httpUrl());
+            }
+            output.println("Then run 'gridmarket cluster load --scenario SCENARIO --cluster "
+                    + directory.getClusterFilePath() + "'.");
+            return true;
+        }
+    }
+
+    @Command(name = "load", description = "Loads a scenario into a running cluster, or completes an interrupted load.")
+    static final class Load extends ClusterAction {
+        @Option(names = "--scenario", required = true, paramLabel = "SCENARIO", description = "The scenario directory.")
+        private Path scenarioDirectory;
+
+        @Mixin
+        private ClusterOption cluster;
+
+        @Override
+        boolean execute(PrintWriter output) throws InterruptedException {
+            ClusterFile clusterFile = cluster.readClusterFile();
+            ScenarioLoader loader = new ScenarioLoader(Scenario.open(scenarioDirectory));
+            try (GridClient client = GridClient.create(clusterFile)) {
+                loader.loadInto(client, new ClusterMonitor(client, () -> {}));
+            }
+            printReadiness(output, clusterFile);
+            return true;
+        }
+    }
+
+    private static void printReadiness(PrintWriter output, ClusterFile cluster) {
+        try (GridClient client = GridClient.create(cluster)) {
+            List<MarketOverview> markets = Futures.await(client.getQueries().listMarkets());
+            long quotingCount = markets.stream().filter(MarketOverview::quoting).count();
+            Instant marketTime = Instant.ofEpochMilli(
+                    Futures.await(client.getQueries().getClock()).readingMillis());
+            output.println(quotingCount + " of " + markets.size() + " markets quote on "
+                    + cluster.nodes().size() + " nodes at market time " + marketTime
+                    + (quotingCount < markets.size() ? "; the others have no supply for an open slot." : "."));
+            output.println("Dashboard and HTTP API: " + cluster.nodes().get(0).httpUrl());
+        }
+    }
+}

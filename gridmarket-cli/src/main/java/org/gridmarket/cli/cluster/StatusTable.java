@@ -1,0 +1,58 @@
+package org.gridmarket.cli.cluster;
+
+import java.io.PrintWriter;
+import java.util.Locale;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.server.control.MemberAddresses;
+import org.gridmarket.server.placement.CellLayout;
+
+/** Prints a cluster's status as two tables. */
+final class StatusTable {
+    private static final String NODE_ROW = "%-10s %-24s %s%n";
+    private static final String SHARD_ROW = "%-10s %7s  %-10s %-28s %s%n";
+
+    private StatusTable() {}
+
+    static void printStatus(PrintWriter output, ClusterStatus status) {
+        output.printf(
+                "Cluster %s, control version %d, %s%n%n",
+                status.getClusterId(),
+                status.getControlVersion(),
+                status.getLoad().getPhase().name().toLowerCase(Locale.ROOT));
+        output.printf(NODE_ROW, "NODE", "GRPC ADDRESS", "STATE");
+        for (NodeStatus node : status.getNodesList()) {
+            output.printf(
+                    NODE_ROW,
+                    node.getMember().getId(),
+                    MemberAddresses.formatGrpcAddress(node.getMember()),
+                    describeNode(node, status.getControlVersion()));
+        }
+        output.println();
+        output.printf(SHARD_ROW, "SHARD", "MARKETS", "LEADER", "REPLICAS", "STATE");
+        for (ShardStatus shard : status.getShardsList()) {
+            ShardAssignment assignment = shard.getAssignment();
+            output.printf(
+                    SHARD_ROW,
+                    assignment.getId() == CellLayout.CONTROL_SHARD_ID
+                            ? "control"
+                            : Integer.toString(assignment.getId()),
+                    shard.getMarketCount(),
+                    shard.getLeaderNodeId().isEmpty() ? "-" : shard.getLeaderNodeId(),
+                    String.join(",", assignment.getReplicaNodeIdsList()),
+                    shard.getProblemsCount() == 0 ? "ok" : String.join("; ", shard.getProblemsList()));
+        }
+    }
+
+    private static String describeNode(NodeStatus node, long controlVersion) {
+        if (!node.getReachable()) {
+            return "unreachable";
+        }
+        if (node.getControlVersion() < controlVersion) {
+            return "up, at control version " + node.getControlVersion();
+        }
+        return node.getReplicasCount() == 0 ? "up, spare" : "up";
+    }
+}

@@ -1,0 +1,93 @@
+package org.gridmarket.server.control;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+
+/** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
+final class StatusReports {
+    private StatusReports() {}
+
+    static NodeStatus describeNode(ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
+        NodeStatus.Builder node = NodeStatus.newBuilder()
+                .setReachable(true)
+                .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
+        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())));
+        return node.build();
+    }
+
+    static ClusterStatus describeCluster(ControlState state, List<NodeStatus> nodes) {
+        Map<String, NodeStatus> nodesById =
+                nodes.stream().collect(Collectors.toMap(node -> node.getMember().getId(), node -> node));
+        Map<Integer, Integer> marketCounts = state.getMarketsList().stream()
+                .collect(Collectors.toMap(MarketAssignment::getShardId, market -> 1, Integer::sum));
+        ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
+                .setClusterId(state.getClusterId())
+                .setControlVersion(state.getVersion())
+                .setLoad(state.getLoad())
+                .setClock(state.getClock())
+                .addAllNodes(nodes);
+        for (ShardAssignment shard : state.getShardsList()) {
+            cluster.addShards(
+                    describeShard(shard, nodesById).setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
+        }
+        return cluster.build();
+    }
+
+    static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
+        return node.getReplicasList().stream()
+                .filter(replica -> replica.getShardId() == shardId)
+                .findFirst();
+    }
+
+    private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {
+        boolean leader = status.state() == ReplicaStatus.State.LEADER;
+        boolean active = leader || status.state() == ReplicaStatus.State.FOLLOWER;
+        String stateName = status.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        return ReplicaReport.newBuilder()
+                .setShardId(shardId)
+                .setLeader(leader)
+                .setTerm(status.term())
+                .setAppliedIndex(status.appliedIndex())
+                .setWaitingFor(
+                        active || !status.waitingFor().isEmpty()
+                                ? status.waitingFor()
+                                : "the end of the state '" + stateName + "'")
+                .addAllUnresponsiveNodeIds(leader ? status.unresponsiveMembers() : List.of())
+                .build();
+    }
+
+    private static ShardStatus.Builder describeShard(ShardAssignment shard, Map<String, NodeStatus> nodesById) {
+        ShardStatus.Builder status = ShardStatus.newBuilder().setAssignment(shard);
+        ReplicaReport leader = ReplicaReport.getDefaultInstance();
+        for (String nodeId : shard.getReplicaNodeIdsList()) {
+            NodeStatus node = nodesById.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
+            ReplicaReport replica = findReplica(node, shard.getId()).orElse(null);
+            if (replica == null) {
+                status.addProblems(nodeId + (node.getReachable() ? " has not started its replica" : " is unreachable"));
+            } else if (replica.getLeader() && replica.getTerm() > leader.getTerm()) {
+                leader = replica;
+                status.setLeaderNodeId(nodeId);
+            } else if (!replica.getWaitingFor().isEmpty()) {
+                status.addProblems(nodeId + " waits for " + replica.getWaitingFor());
+            }
+        }
+        for (String nodeId : leader.getUnresponsiveNodeIdsList()) {
+            if (status.getProblemsList().stream().noneMatch(problem -> problem.startsWith(nodeId + " "))) {
+                status.addProblems(nodeId + " does not respond to the leader");
+            }
+        }
+        return status.getLeaderNodeId().isEmpty() ? status.addProblems("no leader is elected") : status;
+    }
+}

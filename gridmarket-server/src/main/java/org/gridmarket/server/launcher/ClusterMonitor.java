@@ -1,0 +1,123 @@
+package org.gridmarket.server.launcher;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ShardStatus;
+
+/** Waits for a cluster to reach a state. A timeout throws {@link ClusterException} with what is still missing. */
+public final class ClusterMonitor {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final long CALL_POLL_INTERVAL_MILLIS = 10;
+    private static final int MAX_REPORTED_PROBLEMS = 10;
+
+    private final GridClient client;
+    private final Runnable failureCheck;
+
+    /** Creates a monitor that calls {@code failureCheck} while it waits. An exception from it ends the wait. */
+    public ClusterMonitor(GridClient client, Runnable failureCheck) {
+        this.client = client;
+        this.failureCheck = failureCheck;
+    }
+
+    public static CompletableFuture<ClusterStatus> requestStatus(GridClient client) {
+        return client.callAnyNode(
+                ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance());
+    }
+
+    /** Returns one line for each unreachable node and for each thing that a shard waits for. */
+    public static List<String> listProblems(ClusterStatus status) {
+        List<String> problems = new ArrayList<>();
+        for (NodeStatus node : status.getNodesList()) {
+            if (!node.getReachable()) {
+                problems.add(node.getMember().getId() + " is unreachable");
+            }
+        }
+        for (ShardStatus shard : status.getShardsList()) {
+            shard.getProblemsList()
+                    .forEach(problem ->
+                            problems.add("shard " + shard.getAssignment().getId() + ": " + problem));
+        }
+        return problems;
+    }
+
+    /** Waits until every node responds and every shard has all its replicas and its preferred leader. */
+    public ClusterStatus awaitHealthy() throws InterruptedException {
+        return pollUntilNoProblems(() -> requestStatus(client), status -> {
+            List<String> problems = listProblems(status);
+            for (ShardStatus shard : status.getShardsList()) {
+                String preferredId = shard.getAssignment().getReplicaNodeIds(0);
+                if (shard.getProblemsCount() == 0 && !shard.getLeaderNodeId().equals(preferredId)) {
+                    problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
+                }
+            }
+            return problems;
+        });
+    }
+
+    /** Waits until every market quotes whose root quotes or is in {@code suppliedRootIds}. */
+    public List<MarketOverview> awaitQuotes(Set<String> suppliedRootIds) throws InterruptedException {
+        return pollUntilNoProblems(client.getQueries()::listMarkets, markets -> {
+            Network network =
+                    new Network(markets.stream().map(MarketOverview::node).toList());
+            Set<String> quotingIds = markets.stream()
+                    .filter(MarketOverview::quoting)
+                    .map(market -> market.node().id())
+                    .collect(Collectors.toSet());
+            List<String> problems = new ArrayList<>();
+            for (MarketOverview market : markets) {
+                String rootId = network.getRootId(market.node().id());
+                if (!market.quoting() && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
+                    problems.add("market '" + market.node().id() + "' does not quote");
+                }
+            }
+            return problems;
+        });
+    }
+
+    private <T> T pollUntilNoProblems(Supplier<CompletableFuture<T>> query, Function<T, List<String>> check)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        List<String> problems;
+        do {
+            try {
+                T result = awaitCall(query.get());
+                problems = check.apply(result);
+                if (problems.isEmpty()) {
+                    return result;
+                }
+            } catch (ClientException exception) {
+                if (exception.getKind() != ClientException.Kind.UNAVAILABLE) {
+                    throw exception;
+                }
+                problems = List.of(String.valueOf(exception.getMessage()));
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        } while (System.nanoTime() - deadlineNanos < 0);
+        throw new ClusterException("the cluster is not ready after " + TIMEOUT.toSeconds() + " s: "
+                + problems.stream().limit(MAX_REPORTED_PROBLEMS).collect(Collectors.joining("; ")));
+    }
+
+    private <T> T awaitCall(CompletableFuture<T> call) throws InterruptedException {
+        do {
+            failureCheck.run();
+            Thread.sleep(CALL_POLL_INTERVAL_MILLIS);
+        } while (!call.isDone());
+        return Futures.await(call);
+    }
+}

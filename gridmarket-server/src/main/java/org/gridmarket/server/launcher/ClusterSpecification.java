@@ -1,0 +1,111 @@
+package org.gridmarket.server.launcher;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.control.Clock;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.server.security.Tokens;
+
+/**
+ * What a new cluster consists of.
+ *
+ * @param hosts one host name or IP address per node; a host may repeat
+ * @param basePort each host's first port; a node takes three consecutive ports, for HTTP, gRPC and its peers
+ * @param minimumSpareCount how many nodes, at least, hold no replica
+ * @param loopbackTls whether to use TLS even if every host is a loopback address
+ */
+public record ClusterSpecification(
+        List<String> hosts, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
+    public static final int DEFAULT_BASE_PORT = 7400;
+    static final int PORTS_PER_NODE = 3;
+    private static final int MAX_PORT = 65_535;
+
+    public ClusterSpecification {
+        hosts = hosts.stream()
+                .map(host -> host.strip().toLowerCase(Locale.ROOT))
+                .toList();
+        for (String host : hosts) {
+            boolean valid = InetAddresses.isInetAddress(host)
+                    ? !InetAddresses.forString(host).isAnyLocalAddress()
+                    : InternetDomainName.isValid(host);
+            if (!valid) {
+                throw new InvalidInputException("host '" + host + "' is not a machine's name or IP address");
+            }
+        }
+    }
+
+    static String formatNodeId(int nodeIndex) {
+        return "node-" + (nodeIndex + 1);
+    }
+
+    boolean usesTls() {
+        return loopbackTls || !isLoopbackOnly();
+    }
+
+    /** A name can resolve to a loopback address on its own machine, so a named node listens on every interface. */
+    String getBindAddress(Member member) {
+        return isLoopbackOnly() || InetAddresses.isInetAddress(member.getHost()) ? member.getHost() : "0.0.0.0";
+    }
+
+    ControlState createInitialState(String operatorSecret) {
+        List<Member> members = listMembers();
+        TokenScope operator = TokenScope.newBuilder()
+                .setName(Tokens.INITIAL_TOKEN_NAME)
+                .setRole(TokenScope.Role.OPERATOR)
+                .build();
+        return ControlState.newBuilder()
+                .setFormatVersion(ControlView.FORMAT_VERSION)
+                .setClusterId(UUID.randomUUID().toString())
+                .setVersion(1)
+                .setClock(Clock.newBuilder()
+                        .setSimulated(clock.simulated())
+                        .setStartMillis(clock.startMillis())
+                        .setSpeed(clock.speed()))
+                .addAllMembers(members)
+                .addAllShards(CellLayout.assignShards(
+                        members.stream().map(Member::getId).toList(), minimumSpareCount))
+                .addTokens(Tokens.createToken(operator, operatorSecret))
+                .setParameters(Parameters.newBuilder().putAllValues(MarketParameters.DEFAULTS.toMap()))
+                .build();
+    }
+
+    List<Member> listMembers() {
+        Map<String, Integer> portCountsByHost = new HashMap<>();
+        List<Member> members = new ArrayList<>();
+        for (String host : hosts) {
+            int portCount = portCountsByHost.merge(host, PORTS_PER_NODE, Integer::sum);
+            Limits.checkRange("base port", basePort, 1, MAX_PORT + 1 - portCount);
+            int firstPort = basePort + portCount - PORTS_PER_NODE;
+            members.add(Member.newBuilder()
+                    .setId(formatNodeId(members.size()))
+                    .setHost(host)
+                    .setHttpPort(firstPort)
+                    .setGrpcPort(firstPort + 1)
+                    .setPeerPort(firstPort + 2)
+                    .build());
+        }
+        return members;
+    }
+
+    private boolean isLoopbackOnly() {
+        return hosts.stream()
+                .allMatch(host -> host.equals("localhost")
+                        || (InetAddresses.isInetAddress(host)
+                                && InetAddresses.forString(host).isLoopbackAddress()));
+    }
+}

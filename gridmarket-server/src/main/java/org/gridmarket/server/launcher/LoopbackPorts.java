@@ -1,0 +1,51 @@
+package org.gridmarket.server.launcher;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.Member;
+
+/** Tests whether ports on the loopback interface are free, by listening on them for a moment. */
+final class LoopbackPorts {
+    static final String HOST = "127.0.0.1";
+
+    /** Operating systems take the ports of outgoing connections from above this range. */
+    private static final int MIN_BASE_PORT = 10_000;
+
+    private static final int MAX_BASE_PORT = 16_000;
+    private static final int ATTEMPT_COUNT = 100;
+
+    private LoopbackPorts() {}
+
+    /** Returns the first of {@code portCount} consecutive free ports. */
+    static int findFreeRange(int portCount) {
+        return ThreadLocalRandom.current()
+                .ints(ATTEMPT_COUNT, MIN_BASE_PORT, MAX_BASE_PORT)
+                .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::isFree))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("found no range of " + portCount + " free ports"));
+    }
+
+    static void checkFree(Member member) {
+        for (int port : new int[] {member.getHttpPort(), member.getGrpcPort(), member.getPeerPort()}) {
+            if (!isFree(port)) {
+                throw new InvalidInputException(
+                        "port " + port + ", which " + member.getId() + " needs, is not available");
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddresses.forString(HOST), port));
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package org.gridmarket.server.launcher;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Operations;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.protocol.control.BeginLoadRequest;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.FinishLoadRequest;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.server.control.MarketDefinitions;
+
+/** Loads a scenario into a running cluster. Every step is idempotent, so an interrupted load is simply run again. */
+public final class ScenarioLoader {
+    /** Devices or half hours per batch. One batch is in flight while the next is read. */
+    private static final int BATCH_ROW_COUNT = 250_000;
+
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Scenario scenario;
+    private final Map<String, Integer> deviceCountsByFeederId = new HashMap<>();
+
+    /** A sum, so that it does not depend on the order of rows. */
+    private long scenarioHash;
+
+    /** Reads all devices, so that bad input fails before any cluster changes. */
+    public ScenarioLoader(Scenario scenario) {
+        this.scenario = scenario;
+        scenario.getNetwork().getNodes().forEach(this::addNode);
+        scenario.forEachDevice(this::addDevice);
+    }
+
+    /**
+     * Loads the network, devices and base load, and the supply and limits known at the cluster's present time. Returns
+     * when every market that has supply quotes. A cluster that already holds the scenario is left as it is.
+     */
+    public void loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
+        Load.Phase phase = monitor.awaitHealthy().getLoad().getPhase();
+        if (phase == Load.Phase.EMPTY) {
+            Parameters parameters = Parameters.newBuilder()
+                    .putAllValues(scenario.getParameters().toMap())
+                    .build();
+            Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
+        }
+        Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
+        if (load.getPhase() == Load.Phase.LOADED) {
+            monitor.awaitQuotes(Set.of());
+            return;
+        }
+        long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
+        List<Operation.OnMarket> knownOperations = scenario.getTimedOperations().stream()
+                .filter(entry -> entry.timeMillis() <= nowMillis)
+                .map(TimedOperation::operation)
+                .toList();
+        BatchSender sender = new BatchSender(client.getOperations());
+        scenario.forEachSetupOperation(sender::addOperation);
+        knownOperations.forEach(sender::addOperation);
+        sender.finishBatches();
+        monitor.awaitQuotes(knownOperations.stream()
+                .filter(operation -> opensSlot(operation, scenario.getParameters(), nowMillis))
+                .map(Operation.OnMarket::marketId)
+                .collect(Collectors.toSet()));
+        FinishLoadRequest request =
+                FinishLoadRequest.newBuilder().setScenarioHash(scenarioHash).build();
+        Futures.await(client.callAnyNode(ControlGrpc.getFinishLoadMethod(), request));
+    }
+
+    /** Returns whether any market of {@code scenario} has an open slot at {@code nowMillis}. */
+    public static boolean hasOpenSlot(Scenario scenario, long nowMillis) {
+        return scenario.getTimedOperations().stream()
+                .anyMatch(entry -> entry.timeMillis() <= nowMillis
+                        && opensSlot(entry.operation(), scenario.getParameters(), nowMillis));
+    }
+
+    private static boolean opensSlot(Operation operation, MarketParameters parameters, long nowMillis) {
+        long fromMillis = nowMillis - nowMillis % parameters.getSlotMillis();
+        long toMillis = fromMillis + parameters.get(Parameter.HORIZON_HOURS) * HOUR_MILLIS;
+        return operation instanceof Operation.PublishSupply supply
+                && supply.slots().stream()
+                        .anyMatch(slot -> slot.startMillis() >= fromMillis && slot.startMillis() < toMillis);
+    }
+
+    private BeginLoadRequest createBeginRequest() {
+        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder().setScenarioHash(scenarioHash);
+        for (NetworkNode node : scenario.getNetwork().getNodes()) {
+            request.addMarkets(MarketDefinitions.fromNode(node, deviceCountsByFeederId.getOrDefault(node.id(), 0)));
+        }
+        return request.build();
+    }
+
+    private void addNode(NetworkNode node) {
+        addRowHash(
+                node.importLimitWatts(),
+                node.exportLimitWatts(),
+                node.id(),
+                String.valueOf(node.parentId()),
+                node.kind().name());
+    }
+
+    private void addDevice(Device device) {
+        deviceCountsByFeederId.merge(device.feederId(), 1, Integer::sum);
+        addRowHash(
+                device.maxImportWatts(),
+                device.maxExportWatts(),
+                device.id(),
+                device.homeId(),
+                device.feederId(),
+                device.kind().name());
+    }
+
+    private void addRowHash(long importWatts, long exportWatts, String... fields) {
+        long hash = 0;
+        for (String field : fields) {
+            hash = Hashing.combine(hash, Hashing.hashText(field));
+        }
+        scenarioHash += Hashing.combine(Hashing.combine(hash, importWatts), exportWatts);
+    }
+
+    private static final class BatchSender {
+        private final Operations operations;
+        private final List<Operation> batch = new ArrayList<>();
+        private CompletableFuture<Void> previousBatch = CompletableFuture.allOf();
+        private int rowCount;
+
+        BatchSender(Operations operations) {
+            this.operations = operations;
+        }
+
+        void addOperation(Operation operation) {
+            batch.add(operation);
+            rowCount += countRows(operation);
+            if (rowCount >= BATCH_ROW_COUNT) {
+                sendBatch();
+            }
+        }
+
+        void finishBatches() {
+            sendBatch();
+            Futures.await(previousBatch);
+        }
+
+        private void sendBatch() {
+            Futures.await(previousBatch);
+            previousBatch = operations.applyAll(batch);
+            batch.clear();
+            rowCount = 0;
+        }
+
+        private static int countRows(Operation operation) {
+            if (operation instanceof Operation.EnrolDevices enrolment) {
+                return enrolment.devices().size();
+            }
+            return operation instanceof Operation.SetBaseLoad baseLoad
+                    ? baseLoad.loads().size()
+                    : 1;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.gridmarket.server.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.Set;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.server.control.ControlDirectory;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.server.security.PrivateFiles;
+import org.gridmarket.server.shard.ShardDirectory;
+
+/** Everything that a node writes. A running node holds a lock on one of its files, which contains its process id. */
+public final class DataDirectory {
+    /** A killed process releases its lock a moment later, and {@link #findProcess} holds it briefly. */
+    private static final int LOCK_ATTEMPT_COUNT = 20;
+
+    private static final long LOCK_RETRY_MILLIS = 100;
+
+    private final NodeBundle bundle;
+    private final Path path;
+    private final Path lockFile;
+
+    public DataDirectory(NodeBundle bundle) {
+        this.bundle = bundle;
+        path = bundle.getDataDirectory();
+        lockFile = path.resolve("node.lock");
+    }
+
+    /** Creates the node's replicas of a new cluster. Only cluster creation calls it: a node never bootstraps. */
+    public void formatReplicas() throws IOException {
+        PrivateFiles.createDirectories(path);
+        checkIdentity();
+        getControlDirectory().writeInitialState(bundle.initialState());
+        for (ShardAssignment shard : new ControlView(bundle.initialState()).listShardsOfNode(bundle.getNodeId())) {
+            Path logDirectory = shard.getId() == CellLayout.CONTROL_SHARD_ID
+                    ? getControlDirectory().getLogDirectory()
+                    : ShardDirectory.of(getShardsDirectory(), shard.getId()).getLogDirectory();
+            ReplicaDirectories.format(logDirectory, bundle.getNodeId(), Set.copyOf(shard.getReplicaNodeIdsList()));
+        }
+    }
+
+    /**
+     * Returns the process that runs the node, however it was started. Must not be called in that process, because
+     * closing any channel to a file releases all of the process's locks on it.
+     */
+    public Optional<ProcessHandle> findProcess() throws IOException {
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+            String processId = Files.readString(lockFile).strip();
+            return processId.isEmpty() || tryLock(channel)
+                    ? Optional.empty()
+                    : ProcessHandle.of(Long.parseLong(processId));
+        } catch (NoSuchFileException exception) {
+            return Optional.empty();
+        }
+    }
+
+    ControlDirectory getControlDirectory() {
+        return new ControlDirectory(path.resolve("control"));
+    }
+
+    Path getShardsDirectory() {
+        return path.resolve("shards");
+    }
+
+    /** Creates the directory if it is missing, and locks it until the result is closed. */
+    AutoCloseable acquireLock() throws IOException, InterruptedException {
+        if (!Files.isDirectory(path)) {
+            PrivateFiles.createDirectories(path);
+        }
+        checkIdentity();
+        FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        for (int attempt = 1; !tryLock(channel); attempt++) {
+            if (attempt == LOCK_ATTEMPT_COUNT) {
+                channel.close();
+                throw new InvalidInputException("data directory " + path + " is in use by process "
+                        + Files.readString(lockFile).strip());
+            }
+            Thread.sleep(LOCK_RETRY_MILLIS);
+        }
+        // A fixed width lets the write reuse the file's block, so it also succeeds on a full disk.
+        channel.write(StandardCharsets.US_ASCII.encode(
+                String.format("%-19s%n", ProcessHandle.current().pid())));
+        return channel;
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException exception) {
+            return false;
+        }
+    }
+
+    private void checkIdentity() throws IOException {
+        Path identityFile = path.resolve("identity");
+        String expected =
+                bundle.getNodeId() + " of cluster " + bundle.initialState().getClusterId();
+        String actual = Files.exists(identityFile)
+                ? Files.readString(identityFile, StandardCharsets.ISO_8859_1).strip()
+                : "";
+        if (actual.isEmpty()) {
+            PrivateFiles.writeAtomically(identityFile, expected + "\n");
+        } else if (!actual.equals(expected)) {
+            throw new InvalidInputException(
+                    "data directory " + path + " belongs to " + actual + ", not to " + expected);
+        }
+    }
+}

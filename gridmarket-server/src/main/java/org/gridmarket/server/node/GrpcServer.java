@@ -1,0 +1,62 @@
+package org.gridmarket.server.node;
+
+import io.grpc.Server;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.server.grpc.ShardServices;
+import org.gridmarket.server.security.NodeTls;
+import org.jspecify.annotations.Nullable;
+
+/** The node's gRPC listener. Services run on the event loop, so they must not block. */
+final class GrpcServer implements AutoCloseable {
+    /** A peer's HTTP gateway sends the calls of all its clients over one connection. */
+    private static final int MAX_CALLS_PER_CONNECTION = 10_000;
+
+    private static final long KEEPALIVE_SECONDS = 60;
+    private static final long MIN_CLIENT_KEEPALIVE_SECONDS = 5;
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final Server server;
+
+    GrpcServer(
+            InetSocketAddress address,
+            EventLoopGroup eventLoops,
+            @Nullable NodeTls tls,
+            ServerInterceptor authentication,
+            List<ServerServiceDefinition> services)
+            throws IOException {
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
+                .bossEventLoopGroup(eventLoops)
+                .workerEventLoopGroup(eventLoops)
+                .channelType(NioServerSocketChannel.class)
+                .directExecutor()
+                .maxInboundMessageSize(ShardServices.MAX_MESSAGE_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .intercept(authentication)
+                .addServices(services);
+        if (tls != null) {
+            builder.sslContext(tls.createGrpcContext());
+        }
+        server = builder.build().start();
+    }
+
+    /** Cancels the open calls. Clients repeat them at the next leader, which recognizes repeated commands. */
+    @Override
+    public void close() {
+        try {
+            server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

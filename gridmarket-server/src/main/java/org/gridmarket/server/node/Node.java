@@ -1,0 +1,168 @@
+package org.gridmarket.server.node;
+
+import io.grpc.ServerServiceDefinition;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.ReplicationOptions;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.replication.transport.TransportConfig;
+import org.gridmarket.server.control.CachedRouting;
+import org.gridmarket.server.control.ControlCache;
+import org.gridmarket.server.control.ControlPlane;
+import org.gridmarket.server.control.ControlService;
+import org.gridmarket.server.control.MemberAddresses;
+import org.gridmarket.server.control.RoutingService;
+import org.gridmarket.server.grpc.ShardServices;
+import org.gridmarket.server.http.HttpLimits;
+import org.gridmarket.server.http.HttpServer;
+import org.gridmarket.server.http.Router;
+import org.gridmarket.server.http.api.HttpApi;
+import org.gridmarket.server.security.NodeTls;
+import org.gridmarket.server.security.TokenInterceptor;
+import org.gridmarket.server.shard.ShardHost;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a node's components in order of dependency, and closes them in reverse. All sockets share one event loop group. */
+public final class Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    /** A node applies three shards on three threads, which more event loops than this cannot feed any faster. */
+    private static final int MAX_EVENT_LOOP_COUNT = 4;
+
+    private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final NodeBundle bundle;
+    private final Member member;
+    private final InetAddress bindAddress;
+    private final @Nullable NodeTls tls;
+    private final EventLoopGroup eventLoops;
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    private Node(NodeBundle bundle) {
+        this.bundle = bundle;
+        member = bundle.getMember();
+        bindAddress = bundle.resolveBindAddress();
+        tls = bundle.findTls();
+        int threadCount = Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("event-loop", true), NioIoHandler.newFactory());
+    }
+
+    /** Runs the node until the calling thread is interrupted, then shuts it down cleanly. */
+    public static void runUntilInterrupted(NodeBundle bundle) throws IOException {
+        Node node = new Node(bundle);
+        try {
+            node.startComponents();
+            LOGGER.info(
+                    "{} serves {}", bundle.getNodeId(), MemberAddresses.formatHttpUrl(node.member, node.tls != null));
+            new CountDownLatch(1).await();
+        } catch (InterruptedException exception) {
+            LOGGER.info("{} is shutting down", bundle.getNodeId());
+        } finally {
+            node.closeComponents();
+        }
+    }
+
+    private void startComponents() throws IOException, InterruptedException {
+        DataDirectory data = new DataDirectory(bundle);
+        addComponent(data.acquireLock());
+        ControlCache cache = data.getControlDirectory().openCache(bundle.initialState());
+        NodeTransport transport = addComponent(startTransport(cache));
+        ReplicationHost replication = addComponent(new ReplicationHost(transport, ReplicationOptions.DEFAULTS));
+        ShardHost shards = addComponent(new ShardHost(
+                data.getShardsDirectory(),
+                transport,
+                replication,
+                new CachedRouting(cache),
+                cache.getView().getClock()));
+        ControlPlane control = addComponent(new ControlPlane(
+                data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
+        control.start();
+        GridClient client = addComponent(createClient());
+        startGrpcServer(cache, control, shards, client);
+        startHttpServer(client, shards);
+    }
+
+    private NodeTransport startTransport(ControlCache cache) throws IOException {
+        return NodeTransport.start(new TransportConfig(
+                bundle.initialState().getClusterId(),
+                member.getId(),
+                new InetSocketAddress(bindAddress, member.getPeerPort()),
+                new MemberResolver(cache, member.getId()),
+                eventLoops,
+                tls == null ? null : tls.createPeerContexts()));
+    }
+
+    /** Creates the client through which the node acts for its callers. It has no token of its own. */
+    private GridClient createClient() throws IOException {
+        return GridClient.create(ClientOptions.of(List.of(MemberAddresses.formatGrpcAddress(member)), "")
+                .withCaCertificate(tls == null ? null : Files.readString(tls.getAuthorityCertificateFile()))
+                .withOverloadRetries(false)
+                .withTimeout(GATEWAY_TIMEOUT)
+                .withChannelCustomizer(
+                        channel -> channel.eventLoopGroup(eventLoops).channelType(NioSocketChannel.class)));
+    }
+
+    private void startGrpcServer(ControlCache cache, ControlPlane control, ShardHost shards, GridClient client)
+            throws IOException {
+        List<ServerServiceDefinition> services = new ArrayList<>(ShardServices.create(shards));
+        services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
+        services.add(addComponent(new ControlService(control, client)).bindService());
+        addComponent(new GrpcServer(
+                new InetSocketAddress(bindAddress, member.getGrpcPort()),
+                eventLoops,
+                tls,
+                new TokenInterceptor(() -> cache.getView().getCallersBySecretHash()),
+                services));
+    }
+
+    private void startHttpServer(GridClient client, ShardHost shards) throws IOException {
+        Router router = new Router();
+        HttpApi.addRoutes(router, client, shards);
+        addComponent(HttpServer.start(
+                eventLoops,
+                new InetSocketAddress(bindAddress, member.getHttpPort()),
+                tls == null ? null : tls.createHttpContext(),
+                router,
+                HttpLimits.DEFAULTS));
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.push(component);
+        return component;
+    }
+
+    private void closeComponents() {
+        for (AutoCloseable component : components) {
+            try {
+                component.close();
+            } catch (Exception exception) {
+                LOGGER.error("Cannot close {}", component.getClass().getSimpleName(), exception);
+            }
+        }
+        eventLoops
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+}

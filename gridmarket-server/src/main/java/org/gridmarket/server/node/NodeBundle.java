@@ -1,0 +1,121 @@
+package org.gridmarket.server.node;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.google.protobuf.TextFormat;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.server.security.NodeTls;
+import org.gridmarket.server.security.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory with a node's identity: its settings, the cluster's first control state, and its certificates. The
+ * node never writes these files, and they are outside its data directory, so they outlive the loss of its data.
+ */
+public record NodeBundle(Path directory, Settings settings, ControlState initialState) {
+    private static final int FORMAT_VERSION = 1;
+    private static final String SETTINGS_FILE_NAME = "node.json";
+    private static final String INITIAL_STATE_FILE_NAME = "initial-state.txtpb";
+
+    /** Chosen for one core and 4 GiB; journal/node-process.md has the measurements. */
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:MaxRAMPercentage=70",
+            "-XX:InitialRAMPercentage=0",
+            "-Xmn96m",
+            "-XX:MetaspaceSize=128m",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+    /**
+     * The content of node.json.
+     *
+     * @param bindAddress the interface for all three ports; any but a loopback address needs {@code tls}
+     * @param dataDirectory absolute, or relative to the bundle
+     */
+    public record Settings(int formatVersion, String nodeId, String bindAddress, boolean tls, String dataDirectory) {
+        public static Settings create(String nodeId, String bindAddress, boolean tls) {
+            return new Settings(FORMAT_VERSION, nodeId, bindAddress, tls, "data");
+        }
+    }
+
+    public static NodeBundle read(Path directory) {
+        Path file = directory.resolve(SETTINGS_FILE_NAME);
+        try {
+            Settings settings = JSON.readValue(file.toFile(), Settings.class);
+            if (settings.formatVersion() != FORMAT_VERSION) {
+                throw new IOException("formatVersion is " + settings.formatVersion() + ", not " + FORMAT_VERSION);
+            }
+            file = directory.resolve(INITIAL_STATE_FILE_NAME);
+            return new NodeBundle(
+                    directory.toAbsolutePath().normalize(),
+                    settings,
+                    TextFormat.parse(Files.readString(file), ControlState.class));
+        } catch (IOException exception) {
+            throw new InvalidInputException("cannot read " + file + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Writes the bundle's files, except for the certificates. */
+    public void writeFiles() throws IOException {
+        PrivateFiles.createDirectories(directory);
+        PrivateFiles.writeAtomically(directory.resolve(SETTINGS_FILE_NAME), JSON.writeValueAsString(settings) + "\n");
+        PrivateFiles.writeAtomically(
+                directory.resolve(INITIAL_STATE_FILE_NAME), TextFormat.printer().printToString(initialState));
+        PrivateFiles.writeAtomically(getJvmOptionsFile(), String.join("\n", JVM_OPTIONS) + "\n");
+    }
+
+    public String getNodeId() {
+        return settings.nodeId();
+    }
+
+    public Member getMember() {
+        return initialState.getMembersList().stream()
+                .filter(member -> member.getId().equals(getNodeId()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(directory.resolve(SETTINGS_FILE_NAME) + ": nodeId '"
+                        + getNodeId() + "' is not a member of the cluster"));
+    }
+
+    /** Refuses an address that would expose the node without TLS. */
+    InetAddress resolveBindAddress() {
+        String field = directory.resolve(SETTINGS_FILE_NAME) + ": bindAddress '" + settings.bindAddress() + "'";
+        try {
+            InetAddress address = InetAddress.getAllByName(settings.bindAddress())[0];
+            if (!settings.tls() && !address.isLoopbackAddress()) {
+                throw new InvalidInputException(field + " is not a loopback address, so tls must be true");
+            }
+            return address;
+        } catch (UnknownHostException exception) {
+            throw new InvalidInputException(field + " cannot be resolved", exception);
+        }
+    }
+
+    public Path getDataDirectory() {
+        return directory.resolve(settings.dataDirectory());
+    }
+
+    /** Returns an argument file for the {@code java} command. */
+    public Path getJvmOptionsFile() {
+        return directory.resolve("jvm.options");
+    }
+
+    public @Nullable NodeTls findTls() {
+        return settings.tls() ? new NodeTls(directory) : null;
+    }
+}

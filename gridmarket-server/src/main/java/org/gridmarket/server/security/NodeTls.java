@@ -1,0 +1,68 @@
+package org.gridmarket.server.security;
+
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.replication.transport.TransportConfig;
+import org.gridmarket.server.security.CertificateAuthority.Credentials;
+
+/**
+ * A node's PEM files and the TLS contexts built from them. Netty uses BoringSSL where its native library loads, and the
+ * JDK's implementation elsewhere.
+ */
+public final class NodeTls {
+    private final Path authorityCertificateFile;
+    private final Path certificateFile;
+    private final Path privateKeyFile;
+
+    public NodeTls(Path directory) {
+        authorityCertificateFile = directory.resolve("ca.pem");
+        certificateFile = directory.resolve("node.pem");
+        privateKeyFile = directory.resolve("node.key");
+    }
+
+    public void writeFiles(String authorityCertificatePem, Credentials credentials) throws IOException {
+        PrivateFiles.writeAtomically(authorityCertificateFile, authorityCertificatePem);
+        PrivateFiles.writeAtomically(certificateFile, credentials.certificatePem());
+        PrivateFiles.writeAtomically(privateKeyFile, credentials.privateKeyPem());
+    }
+
+    public Path getAuthorityCertificateFile() {
+        return authorityCertificateFile;
+    }
+
+    public SslContext createHttpContext() throws SSLException {
+        return startServerContext().build();
+    }
+
+    public SslContext createGrpcContext() throws SSLException {
+        return GrpcSslContexts.configure(startServerContext()).build();
+    }
+
+    /** Returns contexts in which both ends present a certificate of the cluster's authority. */
+    public TransportConfig.Tls createPeerContexts() throws SSLException {
+        return new TransportConfig.Tls(
+                startServerContext().clientAuth(ClientAuth.REQUIRE).build(),
+                SslContextBuilder.forClient()
+                        .keyManager(certificateFile.toFile(), privateKeyFile.toFile())
+                        .trustManager(authorityCertificateFile.toFile())
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .protocols("TLSv1.3")
+                        .build());
+    }
+
+    private SslContextBuilder startServerContext() {
+        try {
+            return SslContextBuilder.forServer(certificateFile.toFile(), privateKeyFile.toFile())
+                    .trustManager(authorityCertificateFile.toFile())
+                    .protocols("TLSv1.3", "TLSv1.2");
+        } catch (IllegalArgumentException exception) {
+            throw new InvalidInputException("cannot configure TLS: " + exception.getMessage(), exception);
+        }
+    }
+}

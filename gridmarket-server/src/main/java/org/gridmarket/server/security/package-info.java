@@ -1,0 +1,2 @@
+/** Bearer tokens, certificates and TLS. */
+package org.gridmarket.server.security;
