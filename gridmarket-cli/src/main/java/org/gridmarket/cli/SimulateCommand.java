@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.scenario.Scenario;
@@ -16,6 +15,7 @@ import org.gridmarket.simulation.statistics.RunStatistics;
 import org.gridmarket.simulation.statistics.Summary;
 import org.gridmarket.simulation.statistics.SummaryFormat;
 import org.gridmarket.simulation.virtual.Simulation;
+import org.gridmarket.simulation.virtual.SimulationOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -49,10 +49,22 @@ final class SimulateCommand implements Callable<Integer> {
     private Map<String, Long> parameterOverrides = new LinkedHashMap<>();
 
     @Option(
+            names = "--clock-speed",
+            paramLabel = "X",
+            description =
+                    "Runs a price round every X times 250 ms of market time, like a cluster at that speed (default: ${DEFAULT-VALUE}).")
+    private int clockSpeed = SimulationOptions.DEFAULT_CLOCK_SPEED;
+
+    @Option(
             names = "--threads",
             paramLabel = "N",
             description = "The most supply points that run at once (default: one per core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--no-comparison",
+            description = "Skips the second run, under first-come allocation, that the report compares with.")
+    private boolean skipsComparison;
 
     @Option(
             names = "--audit",
@@ -61,7 +73,6 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Limits.checkRange("--threads", threadCount, 1, 4096);
         Scenario scenario = Scenario.open(scenarioDirectory);
         MarketParameters parameters = scenario.getParameters().withValues(parameterOverrides);
         Violations violations = new Violations();
@@ -73,7 +84,11 @@ final class SimulateCommand implements Callable<Integer> {
 
         String title =
                 String.valueOf(scenarioDirectory.toAbsolutePath().normalize().getFileName());
-        Report.writeReport(outputDirectory.resolve(Report.FILE_NAME), title, market, null);
+        Report.writeReport(
+                outputDirectory.resolve(Report.FILE_NAME),
+                title,
+                market,
+                skipsComparison ? null : runFirstCome(scenario, parameters));
         out.println("Wrote fills.csv, settlement.csv, summary.json and report.html to " + outputDirectory);
         if (audits) {
             violations.listExamples().forEach(out::println);
@@ -85,11 +100,20 @@ final class SimulateCommand implements Callable<Integer> {
     private RunStatistics runMarket(Scenario scenario, MarketParameters parameters, Violations violations) {
         PrintWriter err = spec.commandLine().getErr();
         SkippedRows skippedRows = new SkippedRows(err::println);
-        Simulation simulation = new Simulation(scenario, parameters, threadCount, skippedRows);
+        Simulation simulation =
+                new Simulation(scenario, new SimulationOptions(parameters, clockSpeed, threadCount), skippedRows);
         try (ProgressBar unused = new ProgressBar(err, "Market", simulation::getProgress)) {
             return simulation.runWithResultFiles(outputDirectory, audits ? violations : null);
         } finally {
             skippedRows.reportTotal();
+        }
+    }
+
+    private RunStatistics runFirstCome(Scenario scenario, MarketParameters parameters) {
+        Simulation simulation = new Simulation(
+                scenario, new SimulationOptions(parameters.toFirstCome(), clockSpeed, threadCount), reason -> {});
+        try (ProgressBar unused = new ProgressBar(spec.commandLine().getErr(), "First come", simulation::getProgress)) {
+            return simulation.runWithoutResultFiles();
         }
     }
 }

@@ -40,8 +40,7 @@ public final class Simulation {
     private record ShardInput(VirtualShard shard, List<TimelineEntry> batch) {}
 
     private final Scenario scenario;
-    private final MarketParameters parameters;
-    private final int threadCount;
+    private final SimulationOptions options;
     private final Consumer<String> skippedRows;
     private final long startMillis;
     private final long supplyEndMillis;
@@ -53,18 +52,17 @@ public final class Simulation {
     /**
      * Prepares a run.
      *
-     * @param parameters replace those of the scenario, and must have the same slot length
      * @param skippedRows receives, on any thread, the reason for each row that no market decides
      */
-    public Simulation(Scenario scenario, MarketParameters parameters, int threadCount, Consumer<String> skippedRows) {
+    public Simulation(Scenario scenario, SimulationOptions options, Consumer<String> skippedRows) {
+        MarketParameters parameters = options.parameters();
         if (parameters.getSlotMillis() != scenario.getParameters().getSlotMillis()) {
             throw new InvalidInputException(
                     "slot_minutes " + parameters.get(Parameter.SLOT_MINUTES)
                             + " differs from the scenario's; set it in parameters.csv, because it changes how supply.csv is read");
         }
         this.scenario = scenario;
-        this.parameters = parameters;
-        this.threadCount = threadCount;
+        this.options = options;
         this.skippedRows = skippedRows;
         supplyEndMillis = scenario.getEndMillis();
         startMillis = computeStartMillis(scenario);
@@ -117,7 +115,10 @@ public final class Simulation {
     private void createShards(@Nullable FillsWriter fills, @Nullable Violations violations) {
         for (NetworkNode root : scenario.getNetwork().getRoots()) {
             VirtualShard shard = new VirtualShard(
-                    startMillis, statistics.addShard(), fills == null ? null : fills.createSink(), violations);
+                    new VirtualClock(startMillis, options.clockSpeed()),
+                    statistics.addShard(),
+                    fills == null ? null : fills.createSink(),
+                    violations);
             ShardInput input = new ShardInput(shard, new ArrayList<>());
             inputs.add(input);
             inputsByRootId.put(root.id(), input);
@@ -125,10 +126,12 @@ public final class Simulation {
     }
 
     private List<SettlementRow> runTimeline(Cursor<TimelineEntry> timeline) {
-        try (ShardWorkers workers = new ShardWorkers(threadCount)) {
+        try (ShardWorkers workers = new ShardWorkers(options.threadCount())) {
             scenario.forEachSetupOperation(operation -> submitSetupOperation(
                     workers,
-                    operation instanceof Operation.Configure ? new Operation.Configure(parameters) : operation));
+                    operation instanceof Operation.Configure
+                            ? new Operation.Configure(options.parameters())
+                            : operation));
             timeline.forEachRemaining(entry -> addEntry(workers, entry));
             for (ShardInput input : inputs) {
                 submitBatch(workers, input);

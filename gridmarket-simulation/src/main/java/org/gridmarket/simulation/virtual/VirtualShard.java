@@ -1,7 +1,5 @@
 package org.gridmarket.simulation.virtual;
 
-import static org.gridmarket.core.market.MarketShard.TICK_MILLIS;
-
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
@@ -19,8 +17,7 @@ import org.gridmarket.simulation.statistics.ShardStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The markets of one supply point on a virtual clock, which serves as both market time and monotonic time. Ticks fall
- * on multiples of {@link MarketShard#TICK_MILLIS}. An idle tick is skipped unless it is the last before an input.
+ * The markets of one supply point on a virtual clock. An idle tick is skipped unless it is the last before an input.
  */
 final class VirtualShard {
     private static final long TERM = 1;
@@ -29,22 +26,25 @@ final class VirtualShard {
     private final @Nullable ShardAudit audit;
     private final ShardRecorder recorder;
     private final MarketShard markets;
-    private long nextTickMillis;
-    private volatile long timeMillis;
+    private final VirtualClock clock;
+
+    /** Every tick up to this time has run or was idle. */
+    private long tickedUntilMillis;
 
     VirtualShard(
-            long startMillis, ShardStatistics statistics, @Nullable FillSink fills, @Nullable Violations violations) {
+            VirtualClock clock, ShardStatistics statistics, @Nullable FillSink fills, @Nullable Violations violations) {
         this.statistics = statistics;
         audit = violations == null ? null : new ShardAudit(violations);
         recorder = new ShardRecorder(statistics, fills, audit);
         markets = new MarketShard(recorder);
-        nextTickMillis = floorToTick(startMillis);
-        setTime(nextTickMillis);
+        this.clock = clock;
+        tickedUntilMillis = clock.getMarketMillis() - 1;
+        setTime(clock.getMarketMillis());
     }
 
     /** Returns the virtual time. Unlike the other methods, it may be called at any time from any thread. */
     long getTimeMillis() {
-        return timeMillis;
+        return clock.getMarketMillis();
     }
 
     void applyOperation(Operation operation) {
@@ -63,6 +63,7 @@ final class VirtualShard {
         } else if (entry instanceof TimedOperation timed) {
             try {
                 applyOperation(timed.operation());
+                clock.startRealTimeWindow();
             } catch (InvalidInputException exception) {
                 skippedRows.accept("market '" + timed.operation().marketId() + "': " + exception.getMessage());
             }
@@ -70,12 +71,13 @@ final class VirtualShard {
     }
 
     void advanceTo(long targetMillis) {
-        long lastTickMillis = floorToTick(targetMillis);
-        while (nextTickMillis <= lastTickMillis) {
+        long lastTickMillis = clock.getTickAtOrBefore(targetMillis);
+        while (tickedUntilMillis < lastTickMillis) {
             long dueMillis = Math.min(lastTickMillis, markets.getIdleUntilMillis());
-            runTick(Math.max(nextTickMillis, floorToTick(dueMillis + TICK_MILLIS - 1)));
+            runTick(clock.getTickAtOrAfter(Math.max(tickedUntilMillis + 1, dueMillis)));
         }
-        if (targetMillis > timeMillis) {
+        if (targetMillis > tickedUntilMillis) {
+            tickedUntilMillis = targetMillis;
             setTime(targetMillis);
         }
     }
@@ -102,7 +104,7 @@ final class VirtualShard {
         setTime(tickMillis);
         markets.tick();
         statistics.advanceTo(tickMillis);
-        nextTickMillis = tickMillis + TICK_MILLIS;
+        tickedUntilMillis = tickMillis;
         if (audit != null) {
             audit.checkCommit();
             audit.markEffectiveLimits(markets.getQueries());
@@ -110,11 +112,7 @@ final class VirtualShard {
     }
 
     private void setTime(long millis) {
-        timeMillis = millis;
-        markets.advanceClock(TERM, millis, millis);
-    }
-
-    private static long floorToTick(long millis) {
-        return millis - millis % TICK_MILLIS;
+        clock.advanceTo(millis);
+        markets.advanceClock(TERM, millis, clock.getMonotonicMillis());
     }
 }

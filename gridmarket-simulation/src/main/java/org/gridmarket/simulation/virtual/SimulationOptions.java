@@ -1,0 +1,28 @@
+package org.gridmarket.simulation.virtual;
+
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.MarketParameters;
+
+/**
+ * The settings of a {@link Simulation}.
+ *
+ * @param parameters replace those of the scenario, and must have the same slot length
+ * @param clockSpeed market time over monotonic time; price rounds are {@code 250 * clockSpeed} ms of market time apart
+ */
+public record SimulationOptions(MarketParameters parameters, int clockSpeed, int threadCount) {
+    /** See journal/virtual-time.md for the run time and the allocation quality at each speed. */
+    public static final int DEFAULT_CLOCK_SPEED = 40;
+
+    /** Leaves four price rounds in the default gate of two minutes. */
+    private static final int MAX_CLOCK_SPEED = 120;
+
+    public SimulationOptions {
+        Limits.checkRange("clock speed", clockSpeed, 1, MAX_CLOCK_SPEED);
+        Limits.checkRange("thread count", threadCount, 1, 4096);
+    }
+
+    public static SimulationOptions of(MarketParameters parameters) {
+        return new SimulationOptions(
+                parameters, DEFAULT_CLOCK_SPEED, Runtime.getRuntime().availableProcessors());
+    }
+}
