@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
@@ -35,6 +36,7 @@ public final class FlowAudit {
         final @Nullable Node parent;
         final NodeCapacity capacity;
         final Long2ObjectMap<SlotFlow> flowsBySlot = new Long2ObjectOpenHashMap<>();
+        Set<String> initialChildIds = Set.of();
         boolean open;
 
         Node(String id, @Nullable Node parent) {
@@ -85,7 +87,9 @@ public final class FlowAudit {
             for (String ancestorId : market.ancestorIds()) {
                 parent = addNode(ancestorId, parent);
             }
-            addNode(market.marketId(), parent).capacity.setRatings(market.node());
+            Node node = addNode(market.marketId(), parent);
+            node.capacity.setRatings(market.node());
+            node.initialChildIds = Set.copyOf(market.childIds());
         } else if (operation instanceof Operation.SetLimit limit) {
             getNode(limit.marketId()).capacity.requestLimit(limit);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
@@ -95,13 +99,11 @@ public final class FlowAudit {
         }
     }
 
-    /** The base load of a market that joins a tree with trades stays pending, because its ancestors must make room. */
+    /** The base load of a market that joins a running parent stays pending, because its ancestors must make room. */
     private static void openMarket(Node node) {
-        Node root = node;
-        while (root.parent != null) {
-            root = root.parent;
-        }
-        if (!node.open && root.flowsBySlot.isEmpty()) {
+        Node parent = node.parent;
+        boolean joinsRunningParent = parent != null && parent.open && !parent.initialChildIds.contains(node.id);
+        if (!node.open && !joinsRunningParent) {
             node.capacity.markEffective(0);
         }
         node.open = true;

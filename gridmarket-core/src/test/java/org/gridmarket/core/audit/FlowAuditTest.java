@@ -76,6 +76,18 @@ class FlowAuditTest {
     }
 
     @Test
+    void keepsTheBaseLoadOfANewFeederPending() {
+        audit.apply(new Operation.AddMarket(
+                new NetworkNode("c", "root", NodeKind.FEEDER, 80, 80), List.of("root"), List.of()));
+        audit.apply(new Operation.SetBaseLoad("c", List.of(new BaseLoad(START_MILLIS, 50))));
+        audit.apply(new Operation.OpenMarket("c"));
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.finish();
+
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @Test
     void countsASiblingsBaseLoadOnceItIsEffective() {
         audit.addChange("a", START_MILLIS, END_MILLIS, 80);
         audit.apply(new Operation.SetBaseLoad("b", List.of(new BaseLoad(START_MILLIS, 21))));
