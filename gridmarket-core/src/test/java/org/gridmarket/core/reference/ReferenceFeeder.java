@@ -1,0 +1,198 @@
+package org.gridmarket.core.reference;
+
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.DeviceDetail;
+
+/** A feeder's matching, releases and money. Each device has one order, and time stands still. */
+final class ReferenceFeeder {
+    final List<ReferenceSlot> slots = new ArrayList<>();
+
+    private final List<Fill> fills = new ArrayList<>();
+    private final Map<String, Long> paymentsByDeviceId = new HashMap<>();
+    private final long nowSecond;
+
+    private static final class Fill {
+        String deviceId;
+        Side side;
+        ReferenceSlot slot;
+        long startSecond;
+        long endSecond;
+        long watts;
+        long amount;
+
+        long toEnergyWh(long power) {
+            return power * (endSecond - startSecond) / 3600;
+        }
+
+        long toWatts(long energyWh) {
+            return (long) Math.ceil(energyWh * 3600.0 / (endSecond - startSecond));
+        }
+
+        long getEnergyWh() {
+            return toEnergyWh(watts);
+        }
+    }
+
+    ReferenceFeeder(long nowMillis, int slotCount) {
+        nowSecond = nowMillis / 1000;
+        // The gate is 120 s before a slot, and lead times move in steps of 300 s.
+        IntStream.range(0, slotCount)
+                .forEach(
+                        slot -> slots.add(new ReferenceSlot(toSlotMillis(slot) / 1000, (nowSecond + 120) / 300 * 300)));
+    }
+
+    /** Places or amends the device's order; zero energy cancels it. Returns false if a release has to wait. */
+    boolean applyOrder(String deviceId, TestOrder order) {
+        boolean released = true;
+        Map<Fill, Long> keptWatts = planKeptWatts(deviceId, order);
+        List<Fill> latestFirst = listFills(deviceId);
+        Collections.reverse(latestFirst);
+        for (Fill fill : latestFirst) {
+            releaseFill(fill, keptWatts.get(fill));
+            released &= fill.watts == keptWatts.get(fill);
+        }
+        fills.removeIf(fill -> fill.watts == 0);
+        listCheapestFirst(deviceId, order).forEach(fill -> raiseFill(fill, order));
+        fills.removeIf(fill -> fill.watts == 0);
+        return released;
+    }
+
+    /** Keeps what fits the window and the power, then drops the dearest energy until the rest fits the order's. */
+    private Map<Fill, Long> planKeptWatts(String deviceId, TestOrder order) {
+        Map<Fill, Long> keptWatts = new HashMap<>();
+        List<Fill> dearestFirst = listFills(deviceId);
+        dearestFirst.forEach(fill -> keptWatts.put(
+                fill, order.energyWh() > 0 && isInWindow(fill, order) ? Math.min(fill.watts, order.watts()) : 0));
+        dearestFirst.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
+        Collections.reverse(dearestFirst);
+        for (Fill fill : dearestFirst) {
+            long excessWh = dearestFirst.stream()
+                            .mapToLong(kept -> kept.toEnergyWh(keptWatts.get(kept)))
+                            .sum()
+                    - order.energyWh();
+            if (excessWh > 0) {
+                keptWatts.put(fill, fill.toWatts(Math.max(0, fill.toEnergyWh(keptWatts.get(fill)) - excessWh)));
+            }
+        }
+        return keptWatts;
+    }
+
+    /** A release is a reverse trade. The device gets the worse of its value now and what was paid for it. */
+    private void releaseFill(Fill fill, long keptWatts) {
+        Side reverseSide = fill.side == Side.BUY ? Side.SELL : Side.BUY;
+        long headroomWatts = givesRelief(fill)
+                ? fill.slot.getLimitWatts(reverseSide) - sumUsedWatts(fill.slot, reverseSide)
+                : fill.watts;
+        long oldWh = fill.getEnergyWh();
+        fill.watts = Math.max(keptWatts, fill.watts - headroomWatts);
+        long value = 0;
+        for (long energyWh = fill.getEnergyWh(); energyWh < oldWh; energyWh++) {
+            value += fill.slot.tradeOneWh(reverseSide);
+        }
+        long paid = oldWh == 0 ? 0 : Math.floorDiv(fill.amount * (oldWh - fill.getEnergyWh()), oldWh);
+        fill.amount -= paid;
+        paymentsByDeviceId.merge(fill.deviceId, Math.max(value, -paid), Long::sum);
+    }
+
+    /** Returns the order's fills, and empty fills for the gaps between them, in the slots that have an offer. */
+    private List<Fill> listCheapestFirst(String deviceId, TestOrder order) {
+        for (ReferenceSlot slot : slots) {
+            long second = Math.max(Math.max(nowSecond, slot.startSecond), order.startMillis() / 1000);
+            long endSecond = Math.min(slot.endSecond, order.endMillis() / 1000);
+            for (Fill fill : listFills(deviceId)) {
+                addEmptyFill(deviceId, order.side(), slot, second, Math.min(endSecond, fill.startSecond));
+                second = Math.max(second, fill.endSecond);
+            }
+            addEmptyFill(deviceId, order.side(), slot, second, endSecond);
+        }
+        return listFills(deviceId).stream()
+                .filter(fill -> isInWindow(fill, order)
+                        && computeHeadroomWatts(fill.slot, order) >= fill.slot.getMinOfferWatts())
+                .sorted(Comparator.comparingLong(fill -> fill.slot.computeNextCost(order.side())))
+                .toList();
+    }
+
+    private void addEmptyFill(String deviceId, Side side, ReferenceSlot slot, long startSecond, long endSecond) {
+        if (startSecond < endSecond) {
+            Fill fill = new Fill();
+            fill.deviceId = deviceId;
+            fill.side = side;
+            fill.slot = slot;
+            fill.startSecond = startSecond;
+            fill.endSecond = endSecond;
+            fills.add(fill);
+        }
+    }
+
+    private void raiseFill(Fill fill, TestOrder order) {
+        long maxWatts = Math.min(order.watts(), fill.watts + computeHeadroomWatts(fill.slot, order));
+        long maxWh =
+                Math.min(fill.toEnergyWh(maxWatts), fill.getEnergyWh() + order.energyWh() - sumFilledWh(fill.deviceId));
+        long maxCost = order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
+                ? Long.MAX_VALUE
+                : order.side() == Side.BUY ? order.limitPrice() : -order.limitPrice();
+        while (fill.getEnergyWh() < maxWh && fill.slot.computeNextCost(order.side()) <= maxCost) {
+            long cost = fill.slot.tradeOneWh(order.side());
+            long energyWh = fill.getEnergyWh() + 1;
+            fill.watts = energyWh == fill.toEnergyWh(maxWatts) ? maxWatts : fill.toWatts(energyWh);
+            fill.amount += cost;
+            paymentsByDeviceId.merge(fill.deviceId, cost, Long::sum);
+        }
+    }
+
+    private long computeHeadroomWatts(ReferenceSlot slot, TestOrder order) {
+        return slot.computeOpenWatts(order.side(), order.level()) - sumUsedWatts(slot, order.side());
+    }
+
+    private long sumUsedWatts(ReferenceSlot slot, Side side) {
+        return fills.stream()
+                .filter(fill -> fill.slot == slot && (fill.side == side || givesRelief(fill)))
+                .mapToLong(fill -> fill.side == side ? fill.watts : -fill.watts)
+                .sum();
+    }
+
+    private boolean givesRelief(Fill fill) {
+        return fill.startSecond == Math.max(nowSecond, fill.slot.startSecond) && fill.endSecond == fill.slot.endSecond;
+    }
+
+    private static boolean isInWindow(Fill fill, TestOrder order) {
+        return fill.startSecond * 1000 >= order.startMillis() && fill.endSecond * 1000 <= order.endMillis();
+    }
+
+    private List<Fill> listFills(String deviceId) {
+        return fills.stream()
+                .filter(fill -> fill.deviceId.equals(deviceId))
+                .sorted(Comparator.comparingLong(fill -> fill.startSecond))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    long sumFilledWh(String deviceId) {
+        return listFills(deviceId).stream().mapToLong(Fill::getEnergyWh).sum();
+    }
+
+    long getPayment(String deviceId) {
+        return paymentsByDeviceId.getOrDefault(deviceId, 0L);
+    }
+
+    List<DeviceDetail.Fill> describeSchedule(String deviceId) {
+        return listFills(deviceId).stream()
+                .map(fill -> new DeviceDetail.Fill(
+                        fill.startSecond * 1000,
+                        fill.endSecond * 1000,
+                        (int) (fill.side == Side.BUY ? fill.watts : -fill.watts),
+                        fill.amount))
+                .toList();
+    }
+}

@@ -1,0 +1,72 @@
+package org.gridmarket.core.simulation;
+
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.market.MarketShard;
+
+/** One deterministic run: a random tree on up to four shards under random input and faults, then healing. */
+final class FaultSimulation {
+    static final int STEP_COUNT = 400;
+
+    private final RandomChoices random;
+    private final RandomWorkload workload;
+    private final TestGrid grid;
+    private final FaultInjector faults;
+
+    FaultSimulation(long seed) {
+        random = new RandomChoices(seed);
+        workload = new RandomWorkload(random, random.drawInt(1, 4));
+        grid = workload.getGrid();
+        faults = new FaultInjector(random, grid);
+    }
+
+    TestGrid getGrid() {
+        return grid;
+    }
+
+    /** Throws an {@link AssertionError} at the first violation of an {@link Invariant}. */
+    void runSteps() {
+        grid.getNetwork().setPolicy(faults);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            runStep();
+            EscrowChecker.checkAllowances(grid.getMarkets());
+        }
+        faults.healFaults();
+        ProgressChecker progress = new ProgressChecker(grid);
+        progress.awaitProgress();
+        progress.checkCutOffFeeders();
+        grid.finishAudit();
+    }
+
+    private void runStep() {
+        int percentile = random.drawInt(0, 99);
+        if (percentile < 25) {
+            workload.submitCommand();
+        } else if (percentile < 30) {
+            workload.applyOperation();
+        } else if (percentile < 35) {
+            faults.injectFault();
+        } else if (percentile < 36) {
+            jumpMarketClock();
+        } else {
+            int elapsedMillis = random.drawChance(2) ? 1500 : random.drawInt(0, MarketShard.TICK_MILLIS);
+            grid.advanceClocks(elapsedMillis, elapsedMillis);
+            grid.deliverMessages();
+            for (TestShard shard : grid.getShards()) {
+                if (random.drawChance(55)) {
+                    grid.applyInput(shard, MarketShard::tick);
+                }
+            }
+        }
+    }
+
+    /** Most jumps end just before a slot boundary, which the shards then cross at different moments. */
+    private void jumpMarketClock() {
+        int remainingMillis = (int) (grid.getSlotMillis() - grid.getMarketMillis() % grid.getSlotMillis());
+        grid.advanceClocks(
+                random.drawChance(60)
+                        ? Math.max(0, remainingMillis - random.drawInt(0, 4000))
+                        : random.drawInt(0, 2 * remainingMillis),
+                0);
+    }
+}

@@ -1,0 +1,191 @@
+package org.gridmarket.core.simulation;
+
+import static org.gridmarket.core.fixture.TestGrid.START_MILLIS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.view.DeviceDetail;
+
+/** A random tree with tight limits, and random commands and operator changes for it. */
+public final class RandomWorkload {
+    static final String ROOT_ID = "node-0";
+    private static final int MAX_NODE_COUNT = 9;
+    private static final int MAX_LEVEL_COUNT = 5;
+
+    private final RandomChoices random;
+    private final TestGrid grid;
+
+    public RandomWorkload(RandomChoices random, int maxShardCount) {
+        this.random = random;
+        GridBuilder builder = drawParameters();
+        List<Integer> levels = new ArrayList<>();
+        for (int index = 0, nodeCount = random.drawInt(1, MAX_NODE_COUNT - 1); index < nodeCount; index++) {
+            int parent = index == 0 ? -1 : random.drawInt(Math.max(0, index - 4), index - 1);
+            parent = parent >= 0 && levels.get(parent) == MAX_LEVEL_COUNT ? 0 : parent;
+            levels.add(parent < 0 ? 1 : levels.get(parent) + 1);
+            builder.addNode("node-" + index, parent < 0 ? null : "node-" + parent, drawLimitWatts(), drawLimitWatts())
+                    .assignShard("node-" + index, random.drawInt(0, maxShardCount - 1))
+                    .addSetup(drawForecast("node-" + index, START_MILLIS));
+        }
+        grid = builder.build();
+        grid.listMarketIds().stream()
+                .filter(id -> grid.getMarket(id).childIds().isEmpty())
+                .forEach(this::enrolDevices);
+    }
+
+    public TestGrid getGrid() {
+        return grid;
+    }
+
+    private GridBuilder drawParameters() {
+        GridBuilder builder = random.drawChance(60) ? new GridBuilder().useDefaultPolicy() : new GridBuilder();
+        int slotMinutes = random.chooseInt(5, 15, 15, 30, 30, 30);
+        return builder.set(Parameter.SLOT_MINUTES, slotMinutes)
+                .set(Parameter.HORIZON_HOURS, slotMinutes == 30 ? 2 : 1)
+                .set(Parameter.GATE_SECONDS, random.chooseInt(0, 120, 120, 900))
+                .set(Parameter.DEADBAND_PERMILLE, random.chooseInt(0, 30, 200))
+                .set(Parameter.CURVE_INTERVAL_MILLIS, random.chooseInt(0, 500))
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, random.chooseInt(0, 750))
+                .setSuppliedHours(5);
+    }
+
+    private long drawLimitWatts() {
+        return random.drawChance(6) ? 0 : random.drawInt(1000, 30_000);
+    }
+
+    private Operation drawForecast(String nodeId, long nowMillis) {
+        long firstMillis = nowMillis - nowMillis % BaseLoad.PERIOD_MILLIS;
+        return new Operation.SetBaseLoad(
+                nodeId,
+                IntStream.range(0, 6)
+                        .filter(period -> random.drawChance(40))
+                        .mapToObj(period -> new BaseLoad(
+                                firstMillis + period * BaseLoad.PERIOD_MILLIS, random.drawInt(-5000, 8000)))
+                        .toList());
+    }
+
+    private void enrolDevices(String feederId) {
+        for (int index = random.drawInt(2, 4); index > 0; index--) {
+            grid.enrolDevice(new Device(
+                    feederId + "-device-" + index,
+                    feederId + "-home-" + random.drawInt(1, 3),
+                    feederId,
+                    DeviceKind.BATTERY,
+                    random.chooseInt(3000, 7000, 22_000),
+                    random.chooseInt(0, 5000, 11_000, 22_000)));
+        }
+    }
+
+    /** Submits a place, amendment or cancel. A few are meant to be refused. */
+    public void submitCommand() {
+        DeviceDetail device = grid.getDevice(random.chooseElement(grid.listDeviceIds()));
+        long quoteVersion = random.drawChance(10)
+                ? grid.getQuote(device.device().feederId()).version() - random.drawInt(0, 5)
+                : Command.NO_QUOTE;
+        String deviceId = device.device().id();
+        if (device.orders().isEmpty() || random.drawChance(40)) {
+            TestOrder order = drawOrder(random.drawChance(58) ? Side.BUY : Side.SELL);
+            grid.submit(deviceId, Action.PLACE, "order-" + random.drawInt(1, 30), order, quoteVersion);
+        } else {
+            DeviceDetail.Order order = random.chooseElement(device.orders());
+            grid.submit(
+                    deviceId,
+                    random.drawChance(60) ? Action.AMEND : Action.CANCEL,
+                    order.orderId(),
+                    drawOrder(order.terms().side()),
+                    quoteVersion);
+        }
+    }
+
+    private TestOrder drawOrder(Side side) {
+        long startMillis = drawTimeAfter(grid.getMarketMillis() - 2 * grid.getSlotMillis());
+        return new TestOrder(
+                side,
+                random.drawInt(1, random.chooseInt(50, 5000, 20_000, 20_000)),
+                startMillis,
+                drawTimeAfter(Math.max(startMillis, grid.getMarketMillis())),
+                random.drawInt(1, 25_000),
+                random.chooseElement(ServiceLevel.ALL),
+                random.drawChance(25) ? drawPrice() : OrderTerms.NO_LIMIT_PRICE);
+    }
+
+    /** Returns a time up to four slots after {@code millis}, usually on a slot boundary. */
+    private long drawTimeAfter(long millis) {
+        int slotMillis = (int) grid.getSlotMillis();
+        return random.drawChance(70)
+                ? (millis / slotMillis + random.drawInt(1, 4)) * slotMillis
+                : millis + random.drawInt(1, 4 * slotMillis);
+    }
+
+    private int drawPrice() {
+        return random.drawInt(-4000, 25_000);
+    }
+
+    /** Applies one operator's change. */
+    public void applyOperation() {
+        String nodeId = random.chooseElement(grid.listMarketIds());
+        long nowMillis = grid.getMarketMillis();
+        long startMillis = drawTimeAfter(nowMillis - 3 * grid.getSlotMillis());
+        long endMillis = drawTimeAfter(Math.max(startMillis, nowMillis));
+        switch (random.drawInt(0, 11)) {
+            case 0, 1, 2, 3 ->
+                grid.apply(new Operation.SetLimit(
+                        nodeId, startMillis, endMillis, drawLimitWatts() / 2, drawLimitWatts() / 2));
+            case 4 -> grid.apply(new Operation.SetMargin(nodeId, random.chooseInt(0, 300, 2000)));
+            case 5, 6, 7 -> grid.apply(drawForecast(nodeId, nowMillis));
+            case 8, 9 ->
+                grid.publishSupply(
+                        ROOT_ID,
+                        startMillis - startMillis % grid.getSlotMillis(),
+                        endMillis,
+                        new Tranche(drawPrice(), drawLimitWatts()),
+                        new Tranche(drawPrice(), drawLimitWatts()));
+            case 10 -> toggleEnrolment(grid.getDevice(random.chooseElement(grid.listDeviceIds())));
+            default -> addFeeder(nodeId);
+        }
+    }
+
+    private void toggleEnrolment(DeviceDetail detail) {
+        if (detail.removed()) {
+            grid.enrolDevice(detail.device());
+        } else {
+            grid.apply(new Operation.RemoveDevices(
+                    detail.device().feederId(), List.of(detail.device().id())));
+        }
+    }
+
+    private void addFeeder(String parentId) {
+        int index = grid.listMarketIds().size();
+        if (index == MAX_NODE_COUNT || grid.getMarket(parentId).childIds().isEmpty()) {
+            return;
+        }
+        NetworkNode node =
+                new NetworkNode("node-" + index, parentId, NodeKind.FEEDER, drawLimitWatts(), drawLimitWatts());
+        List<String> ancestorIds = new ArrayList<>();
+        grid.getNode(parentId).listPath().forEach(ancestor -> ancestorIds.add(0, ancestor.getId()));
+        grid.addMarket(
+                new Operation.AddMarket(node, ancestorIds, List.of()),
+                random.drawInt(0, grid.getShards().size() - 1));
+        enrolDevices(node.id());
+        grid.apply(drawForecast(node.id(), grid.getMarketMillis()));
+        grid.apply(new Operation.OpenMarket(node.id()));
+        grid.apply(new Operation.AddChild(parentId, node.id()));
+    }
+}
