@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             FleetCommand.class,
+            BenchCommand.class,
             MergeCommand.class,
         })
 public final class Main {

@@ -1,0 +1,127 @@
+package org.gridmarket.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.Limits;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.simulation.bench.BenchResult;
+import org.gridmarket.simulation.bench.BenchScenario;
+import org.gridmarket.simulation.bench.CoreAssignment;
+import org.gridmarket.simulation.bench.Servers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench} that describe the nodes, and the cluster that they start. */
+final class BenchCluster {
+    /** A benchmark run on a cluster that is ready. */
+    @FunctionalInterface
+    interface Run {
+        BenchResult measure(ClusterFile cluster, Servers servers, List<Long> serverPids) throws InterruptedException;
+    }
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")
+    private int nodeCount = 3;
+
+    @Option(names = "--cores-per-node", paramLabel = "C", description = "The cores of each node.")
+    private int coresPerNode = 1;
+
+    @Option(
+            names = "--first-core",
+            paramLabel = "N",
+            description = "The lowest core to use. The nodes come first, then the load generator.")
+    private int firstCore;
+
+    @Option(names = "--generator-cores", paramLabel = "N", description = "The most cores for the load generator.")
+    private int maxGeneratorCores = 8;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "The nodes' first port; 0 for a free range.")
+    private int basePort;
+
+    @Option(names = "--tls", description = "Encrypts all local connections, as between machines.")
+    private boolean tls;
+
+    @Option(
+            names = "--node-java-option",
+            paramLabel = "OPTION",
+            description = "A JVM option for the nodes. Repeatable.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--data-directory",
+            paramLabel = "DIRECTORY",
+            description =
+                    "A new directory in which to keep the nodes' data, for audit. By default the data lies beside the output and is deleted.")
+    private @Nullable Path dataDirectory;
+
+    BenchResult runOnCluster(ClusterFile cluster, Run run) throws InterruptedException {
+        checkOptions();
+        return measureCluster(cluster, false, run);
+    }
+
+    BenchResult runOnLocalNodes(
+            BenchScenario scenario, Path outputDirectory, Consumer<String> progressListener, Run run)
+            throws IOException, InterruptedException {
+        checkOptions();
+        List<Integer> cores = CoreAssignment.listAllowedCores().stream()
+                .filter(core -> core >= firstCore)
+                .toList();
+        Optional<CoreAssignment> assignment = CoreAssignment.plan(cores, nodeCount, coresPerNode, maxGeneratorCores);
+        if (assignment.isPresent()) {
+            assignment.get().pinGenerator();
+            progressListener.accept(
+                    "Starting nodes on cores " + assignment.get().nodeCpuLists() + "; the load generator uses cores "
+                            + assignment.get().generatorCpuList());
+        } else {
+            progressListener.accept("warning: " + cores.size()
+                    + " cores are too few to pin the nodes, so the figures are not per core");
+        }
+        // The system's temporary directory may be in memory, where fsync costs nothing.
+        Path directory =
+                dataDirectory != null ? dataDirectory : Files.createTempDirectory(outputDirectory, "bench-data-");
+        try (LocalCluster cluster = LocalCluster.start(
+                createOptions(directory, scenario)
+                        .withCpuLists(
+                                assignment.map(CoreAssignment::nodeCpuLists).orElse(List.of())),
+                scenario)) {
+            return measureCluster(cluster.getClusterFile(), assignment.isPresent(), run);
+        } finally {
+            if (dataDirectory == null) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+    }
+
+    private LocalClusterOptions createOptions(Path directory, BenchScenario scenario) {
+        return LocalClusterOptions.create(directory)
+                .withNodeCount(nodeCount)
+                .withBasePort(basePort)
+                .withTls(tls)
+                .withJvmOptions(jvmOptions)
+                .withClock(new ClockDefinition(true, scenario.getStartMillis(), 1));
+    }
+
+    private BenchResult measureCluster(ClusterFile cluster, boolean pinned, Run run) throws InterruptedException {
+        List<Long> pids = cluster.nodes().stream()
+                .map(ClusterFile.Node::pid)
+                .filter(Objects::nonNull)
+                .toList();
+        Servers servers = new Servers(cluster.nodes().size(), coresPerNode, pinned, cluster.caCertificate() != null);
+        return run.measure(cluster, servers, pids.size() == cluster.nodes().size() ? pids : List.of());
+    }
+
+    private void checkOptions() {
+        Limits.checkRange("cores per node", coresPerNode, 1, 1024);
+        Limits.checkRange("generator cores", maxGeneratorCores, 1, 1024);
+    }
+}

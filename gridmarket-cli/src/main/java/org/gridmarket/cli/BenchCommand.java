@@ -1,0 +1,175 @@
+package org.gridmarket.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.simulation.bench.BenchReport;
+import org.gridmarket.simulation.bench.BenchResult;
+import org.gridmarket.simulation.bench.BenchScenario;
+import org.gridmarket.simulation.bench.Benchmark;
+import org.gridmarket.simulation.bench.LoadProfile;
+import org.gridmarket.simulation.fleet.Partition;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench",
+        description = "Runs the open-loop peak benchmark and checks every answer.",
+        sortOptions = false,
+        showDefaultValues = true)
+final class BenchCommand implements Callable<Integer> {
+    /** The options that determine the scenario. */
+    static final class GridOptions {
+        @Option(names = "--devices", paramLabel = "N", description = "The number of devices, each with a live order.")
+        private int deviceCount = 100_000;
+
+        @Option(names = "--seed", paramLabel = "N", description = "The random seed of the grid and the commands.")
+        private long seed = 1;
+
+        BenchScenario createScenario() {
+            return new BenchScenario(deviceCount, seed);
+        }
+    }
+
+    /** Where the report goes. */
+    static final class ReportOptions {
+        @Option(names = "--output", paramLabel = "FILE", description = "The JSON file to write.")
+        private Path path = Path.of("bench.json");
+
+        /** Returns the file's directory, so that a bad path fails before the run instead of after it. */
+        Path createDirectory() {
+            if (Files.isDirectory(path)) {
+                throw new InvalidInputException("--output " + path + " is a directory");
+            }
+            try {
+                return Files.createDirectories(path.toAbsolutePath().getParent());
+            } catch (IOException exception) {
+                throw new InvalidInputException(
+                        "cannot create the directory of --output " + path + ": " + exception, exception);
+            }
+        }
+    }
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Mixin
+    private GridOptions grid = new GridOptions();
+
+    @Option(names = "--rate", paramLabel = "R", description = "Commands per second, over all load machines.")
+    private int rate = 10_000;
+
+    @Option(names = "--duration-seconds", paramLabel = "S", description = "The length of the measured period.")
+    private int durationSeconds = 30;
+
+    @Option(
+            names = "--warm-up-seconds",
+            paramLabel = "S",
+            description = "The load before the measured period. It is reported separately.")
+    private int warmUpSeconds = 30;
+
+    @Option(names = "--herd-seconds", paramLabel = "S", description = "The length of a herd; 0 for none.")
+    private int herdSeconds;
+
+    @Option(names = "--herd-factor", paramLabel = "N", description = "The multiple of the rate during the herd.")
+    private int herdFactor = 10;
+
+    @Option(
+            names = "--herd-start-seconds",
+            paramLabel = "S",
+            description = "The herd's offset in the measured period. By default it is centred.")
+    private @Nullable Integer herdStartSeconds;
+
+    @Mixin
+    private ReportOptions output = new ReportOptions();
+
+    @Mixin
+    private BenchCluster nodes = new BenchCluster();
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description = "The cluster.json of a new cluster that runs the output of 'bench scenario'."
+                    + " Without it, the benchmark starts local nodes.")
+    private @Nullable Path clusterFilePath;
+
+    @Option(names = "--partition", paramLabel = "I/N", description = "With --cluster: act as load machine I of N.")
+    private String partitionText = "1/1";
+
+    @Option(
+            names = "--start-time",
+            paramLabel = "TIME",
+            description = "The wall-clock instant at which the warm-up starts, the same for all load machines.")
+    private @Nullable Instant startTime;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LoadProfile profile = new LoadProfile(
+                rate,
+                warmUpSeconds,
+                durationSeconds,
+                herdFactor,
+                Objects.requireNonNullElse(herdStartSeconds, (durationSeconds - herdSeconds) / 2),
+                herdSeconds);
+        Partition partition = Partition.parseText(partitionText);
+        if (partition.count() > 1 && (clusterFilePath == null || startTime == null)) {
+            throw new InvalidInputException("--partition " + partitionText + " needs --cluster and --start-time");
+        }
+        Path outputDirectory = output.createDirectory();
+        BenchScenario scenario = grid.createScenario();
+        BenchCluster.Run run = (cluster, servers, serverPids) -> {
+            try (Benchmark benchmark =
+                    new Benchmark(scenario, profile, partition, ClientOptions.of(cluster), this::printProgress)) {
+                return benchmark.run(servers, serverPids, startTime);
+            }
+        };
+        BenchResult result = clusterFilePath == null
+                ? nodes.runOnLocalNodes(scenario, outputDirectory, this::printProgress, run)
+                : nodes.runOnCluster(ClusterFile.read(clusterFilePath), run);
+        return writeReport(new BenchReport(scenario, result), output);
+    }
+
+    @Command(
+            name = "scenario",
+            description = "Writes the benchmark's scenario, on which to start a cluster for --cluster.")
+    void writeScenario(@Mixin GridOptions gridOptions, @Mixin ScenarioOutput scenarioOutput) {
+        scenarioOutput.writeScenario(gridOptions.createScenario());
+    }
+
+    @Command(
+            name = "merge",
+            description = "Merges the results of all load machines, and checks the limits that span them.")
+    int mergeResults(
+            @Parameters(paramLabel = "FILE", arity = "1..*", description = "The result of each partition.")
+                    List<Path> paths,
+            @Mixin ReportOptions mergedOutput)
+            throws IOException {
+        BenchResult result =
+                BenchResult.merge(paths.stream().map(BenchReport::readResult).toList());
+        mergedOutput.createDirectory();
+        return writeReport(new BenchReport(result.createScenario(), result), mergedOutput);
+    }
+
+    private int writeReport(BenchReport report, ReportOptions destination) throws IOException {
+        report.write(destination.path);
+        spec.commandLine().getOut().println(report.formatSummary() + "Wrote " + destination.path);
+        return report.isCorrect() ? Main.EXIT_SUCCESS : Main.EXIT_FAILED_CHECK;
+    }
+
+    private void printProgress(String message) {
+        spec.commandLine().getErr().println(message);
+    }
+}
