@@ -28,11 +28,5 @@ public interface Allocator {
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 
-    /** Returns the quoted rent of {@code row}, in pence per MWh. */
-    int getRent(int row);
-
-    /** Returns whether a price may have changed since the last call. */
-    boolean pollPriceChange();
-
     void transfer(Codec codec);
 }

@@ -1,7 +1,9 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Objects;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -57,8 +59,11 @@ public final class Boundary {
         return Signal.getRentLevel(link.getIncoming(row, Signal.TERMS));
     }
 
+    /** Returns how many service levels are clear of the ancestors' holdback, which ends at the gate even without a signal. */
     public int getOpenLevelCount(int row) {
-        return Signal.getOpenLevelCount(link.getIncoming(row, Signal.TERMS));
+        return horizon.hasReachedGate(Horizon.toSlot(row))
+                ? Summary.SERVICE_LEVEL_COUNT
+                : Signal.getOpenLevelCount(link.getIncoming(row, Signal.TERMS));
     }
 
     public int getBindingDepth(int row) {
@@ -101,6 +106,30 @@ public final class Boundary {
     /** Returns the demand above which this market, and not an ancestor, is the constraint. */
     public int getOwnLimit(int row) {
         return isRoot() ? getBudget(row) : capacity.getWatts(row);
+    }
+
+    /**
+     * Returns whether the parent needs to know that a power in the summary is now {@code watts}. Any other change waits
+     * for the next review.
+     */
+    public boolean isWorthReporting(int row, int column, long watts) {
+        long reportedWatts = link.getOutgoing(row, column);
+        if (watts == reportedWatts) {
+            return false;
+        }
+        int target = getTarget(row);
+        if (isRoot() || (column == Summary.FLOOR && target <= Math.max(watts, reportedWatts))) {
+            // The parent is recalling all it can, and may go on to curtail by this figure.
+            return true;
+        }
+        if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
+            // Nobody needs this relief.
+            return false;
+        }
+        return horizon.isRanked(Horizon.toSlot(row))
+                || Math.abs(watts - reportedWatts) * IntegerMath.PERMILLE
+                        > Math.abs(reportedWatts) * horizon.getRules().get(Parameter.DEADBAND_PERMILLE)
+                || (watts > target && reportedWatts <= target);
     }
 
     /** Returns the allowance above both the target and {@code exposure} to the parent. */

@@ -5,6 +5,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
@@ -26,6 +27,7 @@ public final class Capacity {
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table watts;
+    private long[] dailyWh = new long[2];
     private long marginWatts;
     private Forecast requestedForecast = Forecast.EMPTY;
 
@@ -135,6 +137,23 @@ public final class Capacity {
                 onChange.accept(row);
             }
         }
+        Direction.BOTH.forEach(this::computeDailyWh);
+    }
+
+    private void computeDailyWh(Direction direction) {
+        int forecastSlotCount =
+                horizon.countSlotsBefore(Math.max(ownForecast.getEndMillis(), childrenForecast.getEndMillis()) / 1000);
+        int slotCount = forecastSlotCount == 0 ? horizon.getSlotCount() : forecastSlotCount;
+        long totalWatts = 0;
+        for (int slot = 0; slot < slotCount; slot++) {
+            totalWatts += Math.max(0, getWatts(Horizon.toRow(slot, direction)));
+        }
+        dailyWh[direction.getIndex()] = Units.computeEnergyWh(totalWatts / slotCount, Horizon.SECONDS_PER_DAY);
+    }
+
+    /** Returns a day's energy at the mean capacity of the slots that the forecast covers. */
+    public long getDailyWh(Direction direction) {
+        return dailyWh[direction.getIndex()];
     }
 
     /** Returns the most by which {@code exposure} exceeds the capacity of a row that can still change. */
@@ -171,10 +190,11 @@ public final class Capacity {
         return excessSinceMillis != NO_EXCESS;
     }
 
-    /** Returns whether an excess has outlasted the time that recalls and relief get to remove it. */
+    /** Returns false only for the time that recalls and relief get to remove an excess after a capacity has fallen. */
     public boolean isCurtailmentDue() {
-        return horizon.getClock().getRealMillis() - horizon.getRules().get(Parameter.CURTAILMENT_DELAY_MILLIS)
-                >= excessSinceMillis;
+        return !checkDue
+                || horizon.getClock().getRealMillis() - horizon.getRules().get(Parameter.CURTAILMENT_DELAY_MILLIS)
+                        >= excessSinceMillis;
     }
 
     void closeSlot() {
@@ -184,6 +204,7 @@ public final class Capacity {
     public void transfer(Codec codec) {
         limits.transfer(codec);
         watts.transfer(codec);
+        dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
         requestedForecast = requestedForecast.transfer(codec);
         ownForecast = ownForecast.transfer(codec);

@@ -5,6 +5,10 @@ import org.gridmarket.core.IntegerMath;
 
 /** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
 public final class Curve {
+    private static final int[] DEADBAND_COLUMNS = {
+        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY
+    };
+
     private final long[] columns = new long[Summary.RELEASED];
     private final RankHistogram queue = new RankHistogram();
 
@@ -35,12 +39,17 @@ public final class Curve {
         return level;
     }
 
-    /** Caps the curve at the market's capacity and writes it to the summary. */
-    public void publish(Boundary boundary, int row) {
-        long usableWatts = IntegerMath.clamp(boundary.getCapacity().getWatts(row), 0, columns[Summary.CAPACITY]);
+    /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
+    public void publish(Boundary boundary, int row, boolean exact) {
+        long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
-        for (int column = Summary.CAPACITY; column < Summary.BAND_POINTS; column++) {
+        columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
+        for (int column = Summary.RENT_POINTS; column < Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
+        }
+        columns[Summary.BAND_POINTS] = Math.min(columns[Summary.FLOOR] + queue.getTotalWatts(), ceilingWatts);
+        if (!exact && !passesDeadband(boundary, row)) {
+            return;
         }
         queue.writeBands(columns, ceilingWatts - columns[Summary.FLOOR]);
         Link link = boundary.getLink();
@@ -48,5 +57,14 @@ public final class Curve {
             link.setOutgoing(
                     row, column, (int) IntegerMath.clamp(columns[column], -Integer.MAX_VALUE, Integer.MAX_VALUE));
         }
+    }
+
+    private boolean passesDeadband(Boundary boundary, int row) {
+        for (int column : DEADBAND_COLUMNS) {
+            if (boundary.isWorthReporting(row, column, columns[column])) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -39,6 +39,10 @@ public final class Forecast {
         return period >= firstPeriod && period < getEndPeriod() ? series[(int) (period - firstPeriod)] : 0;
     }
 
+    long getEndMillis() {
+        return getEndPeriod() * BaseLoad.PERIOD_MILLIS;
+    }
+
     private long getEndPeriod() {
         return firstPeriod + lowWatts.length;
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public final class Link {
 
     /** For each outgoing row, the version of the first update that carries its latest change. */
     private final Table changeVersions;
+
+    /** A superset of the rows with an unacknowledged change. */
+    private final BitSet changedRows = new BitSet();
 
     private long[] outgoingHeader;
     private long[] incomingHeader;
@@ -137,6 +141,7 @@ public final class Link {
 
     private void markRowChanged(int row) {
         changeVersions.setLong(row, 0, markChanged());
+        changedRows.set(row);
     }
 
     private long markChanged() {
@@ -197,18 +202,16 @@ public final class Link {
     }
 
     private int[] copyUnacknowledgedRows() {
-        int rowCount = 0;
-        for (int row = 0; row < outgoing.getRowCount(); row++) {
-            rowCount += changeVersions.getLong(row, 0) > acknowledgedVersion ? 1 : 0;
+        for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
+            changedRows.set(row, changeVersions.getLong(row, 0) > acknowledgedVersion);
         }
         int stride = outgoing.getColumnCount() + 1;
-        int[] rows = new int[rowCount * stride];
-        for (int row = 0, offset = 0; offset < rows.length; row++) {
-            if (changeVersions.getLong(row, 0) > acknowledgedVersion) {
-                rows[offset] = row;
-                outgoing.copyRowTo(row, rows, offset + 1);
-                offset += stride;
-            }
+        int[] rows = new int[changedRows.cardinality() * stride];
+        for (int row = changedRows.nextSetBit(0), offset = 0;
+                row >= 0;
+                row = changedRows.nextSetBit(row + 1), offset += stride) {
+            rows[offset] = row;
+            outgoing.copyRowTo(row, rows, offset + 1);
         }
         return rows;
     }
@@ -253,6 +256,7 @@ public final class Link {
         outgoing.shiftRows(Horizon.ROWS_PER_SLOT);
         incoming.shiftRows(Horizon.ROWS_PER_SLOT);
         changeVersions.shiftRows(Horizon.ROWS_PER_SLOT);
+        changedRows.set(0, changedRows.length());
         markChanged();
     }
 
@@ -260,6 +264,7 @@ public final class Link {
         outgoing.transfer(codec);
         incoming.transfer(codec);
         changeVersions.transfer(codec);
+        codec.transferBits(changedRows);
         outgoingHeader = codec.transfer(outgoingHeader);
         incomingHeader = codec.transfer(incomingHeader);
         outgoingForecast = outgoingForecast.transfer(codec);

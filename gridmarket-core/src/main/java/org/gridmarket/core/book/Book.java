@@ -12,6 +12,7 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.UnsettledOrderIds;
 import org.gridmarket.core.pricing.MarketMaker;
+import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -21,6 +22,7 @@ final class Book {
     final String feederId;
     final Boundary boundary;
     final Horizon horizon;
+    final QuoteHistory quotes;
     final Workspace workspace;
     final DeviceTable devices = new DeviceTable();
     final OrderTable orders = new OrderTable();
@@ -33,10 +35,14 @@ final class Book {
     final MarketMaker maker;
     final Offers offers;
 
-    /** By direction, the slots whose curve in the summary is out of date. */
-    final BitSet[] staleCurves = {new BitSet(), new BitSet()};
+    /** By direction, how the queue has changed since the curves were built. */
+    final QueueChanges[] queueChanges = {new QueueChanges(), new QueueChanges()};
 
-    Book(List<String> pathIds, Boundary boundary, Workspace workspace) {
+    /** The rows whose position or boundary has changed since then. */
+    final BitSet changedRows = new BitSet();
+
+    Book(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
+        this.quotes = quotes;
         this.boundary = boundary;
         this.workspace = workspace;
         feederId = pathIds.get(pathIds.size() - 1);
@@ -46,7 +52,7 @@ final class Book {
         positions = new Positions(horizon);
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
-        offers = new Offers(boundary, maker, positions, orders);
+        offers = new Offers(boundary, maker, quotes, positions, orders);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -80,10 +86,6 @@ final class Book {
         return workspace.schedule;
     }
 
-    void markCurveStale(int row) {
-        staleCurves[Horizon.toDirection(row).getIndex()].set(Horizon.toSlot(row));
-    }
-
     /** Makes the next pass over the queue consider the order's whole window. */
     void markWindowImproved(int order) {
         offers.markImproved(getFirstSlot(order), getEndSlot(order));
@@ -99,8 +101,9 @@ final class Book {
         ledger.transfer(codec);
         maker.transfer(codec);
         offers.transfer(codec);
-        for (BitSet slots : staleCurves) {
-            codec.transferBits(slots);
+        codec.transferBits(changedRows);
+        for (QueueChanges changes : queueChanges) {
+            changes.transfer(codec);
         }
     }
 }

@@ -9,7 +9,6 @@ import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
-import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.DeviceDetail;
@@ -20,14 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class BookQueries {
     private final Book book;
     private final OrderTable orders;
-    private final Matcher matcher;
-    private final QuoteHistory quotes;
+
     private final List<String> pathIds;
 
-    BookQueries(Book book, Matcher matcher, QuoteHistory quotes, List<String> pathIds) {
+    BookQueries(Book book, List<String> pathIds) {
         this.book = book;
-        this.matcher = matcher;
-        this.quotes = quotes;
+
         this.pathIds = pathIds;
         orders = book.orders;
     }
@@ -90,7 +87,7 @@ public final class BookQueries {
                 (int) queuedAheadCount,
                 rationing.computeHomeShortfallPpm(order),
                 rationing.computeLevelShortfallPpm(order),
-                matcher.computeAdvanceLimitWh(order),
+                book.rationing.computeAdvanceLimitWh(order),
                 slots);
     }
 
@@ -103,7 +100,7 @@ public final class BookQueries {
         return new Explanation.Slot(
                 book.horizon.getStartMillis(slot),
                 bookedWatts,
-                quotes.findLatestPrice(slot),
+                book.quotes.findLatestPrice(slot),
                 findConstraint(order, row, bookedWatts),
                 binding ? pathIds.get(book.maker.getBindingDepth(row)) : null);
     }
@@ -128,8 +125,8 @@ public final class BookQueries {
             return Explanation.Constraint.LIMIT_PRICE;
         }
         boolean deferred = orders.isQueued(order)
-                && matcher.isLimitedByAdvanceShare(row)
-                && orders.getFilledWh(order) >= matcher.computeAdvanceLimitWh(order);
+                && book.offers.isLimitedByAdvanceShare(row)
+                && orders.getFilledWh(order) >= book.rationing.computeAdvanceLimitWh(order);
         return deferred ? Explanation.Constraint.ADVANCE_SHARE : Explanation.Constraint.NONE;
     }
 

@@ -107,6 +107,7 @@ final class CommandHandler {
         if (terms == null) {
             orders.setCancelled(order);
         } else {
+            trader.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
         }
         releaser.releaseExcess(order);

@@ -4,72 +4,80 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
-import org.gridmarket.core.order.Side;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * Crosses queued buys with queued sells in slots with almost no headroom either way. Both sides take the same power for
- * the rest of the slot, so no flow changes. With more headroom, each side's fills make room for the other's.
+ * Pairs changes that wait for opposite headroom, in slots with almost none either way: a queued buy or the release of a
+ * sell, with a queued sell or the release of a buy. Both have the same power for the rest of the slot, so no flow changes.
  */
 final class Crosser {
-    private static final int MAX_TOTAL_HEADROOM_WATTS = 5000;
-
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
+    private final Schedule schedule;
     private final Trader trader;
     private final Matcher matcher;
+    private final Releaser releaser;
 
-    Crosser(Book book, Trader trader, Matcher matcher) {
+    Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
         this.book = book;
         this.trader = trader;
         this.matcher = matcher;
+        this.releaser = releaser;
         orders = book.orders;
         horizon = book.horizon;
+        schedule = book.workspace.schedule;
     }
 
     void crossQueues() {
-        for (int row = horizon.getFirstTradingRow();
-                row < horizon.getRowCount() && hasBothQueues();
-                row += Horizon.ROWS_PER_SLOT) {
-            if (book.boundary.isOpen(row)
-                    && getHeadroom(row) + getHeadroom(Horizon.toOppositeRow(row)) < MAX_TOTAL_HEADROOM_WATTS) {
-                crossSlot(Horizon.toSlot(row));
-            }
+        int slot = book.offers.findCrossingSlot(Horizon.toSlot(horizon.getFirstTradingRow()));
+        for (;
+                slot >= 0 && isAwaited(Direction.IMPORT) && isAwaited(Direction.EXPORT);
+                slot = book.offers.findCrossingSlot(slot + 1)) {
+            crossSlot(slot);
         }
     }
 
-    private boolean hasBothQueues() {
-        return orders.getQueuedCount(Direction.IMPORT) > 0 && orders.getQueuedCount(Direction.EXPORT) > 0;
-    }
-
-    private long getHeadroom(int row) {
-        return Math.max(0, book.boundary.getTradingLimit(row) - book.positions.getWatts(row));
+    private boolean isAwaited(Direction direction) {
+        return orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
     }
 
     private void crossSlot(int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
         RankedOrders candidates = book.workspace.rankedOrders;
-        candidates.select(book, order -> computeCrossableWatts(order, slot, start) > 0);
-        int buyIndex = 0;
-        int sellIndex = 0;
-        while (buyIndex < candidates.size() && sellIndex < candidates.size()) {
-            int buy = candidates.get(buyIndex);
-            int sell = candidates.get(sellIndex);
-            long buyWatts = orders.getSide(buy) == Side.BUY ? computeCrossableWatts(buy, slot, start) : 0;
-            long sellWatts = orders.getSide(sell) == Side.SELL ? computeCrossableWatts(sell, slot, start) : 0;
-            buyIndex += buyWatts == 0 ? 1 : 0;
-            sellIndex += sellWatts == 0 ? 1 : 0;
-            int watts = (int) Math.min(buyWatts, sellWatts);
+        candidates.select(book, order -> computeImportChange(order, slot, start) != 0);
+        int importIndex = 0;
+        int exportIndex = 0;
+        while (importIndex < candidates.size() && exportIndex < candidates.size()) {
+            long importWatts = computeImportChange(candidates.get(importIndex), slot, start);
+            long exportWatts = -computeImportChange(candidates.get(exportIndex), slot, start);
+            int watts = (int) Math.min(importWatts, exportWatts);
             if (watts > 0) {
-                fill(sell, slot, start, watts);
-                fill(buy, slot, start, watts);
+                execute(candidates.get(exportIndex), slot, start, -watts);
+                execute(candidates.get(importIndex), slot, start, watts);
             }
+            importIndex += importWatts <= 0 ? 1 : 0;
+            exportIndex += exportWatts <= 0 ? 1 : 0;
         }
     }
 
-    /** Returns the power that the order can add, at the crossing price, in one fill from {@code start} to the slot's end. */
-    private long computeCrossableWatts(int order, int slot, long start) {
+    /** Returns the signed change in import, from {@code start} to the slot's end, that the order waits to make. */
+    private long computeImportChange(int order, int slot, long start) {
+        long releasedWatts = orders.isReleasePending(order) ? computeReleasedWatts(order, start) : 0;
+        return orders.getDirection(order).getSign()
+                * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot, start));
+    }
+
+    private long computeReleasedWatts(int order, long start) {
+        ReleasePlan plan = book.workspace.releasePlan;
+        plan.compute(orders, order, book.readSchedule(order));
+        int fill = schedule.findFirstEndingAfter(start);
+        return fill < schedule.size() && schedule.getStart(fill) == start && schedule.givesRelief(fill)
+                ? plan.getReleasedWatts(schedule, fill)
+                : 0;
+    }
+
+    private long computeAddedWatts(int order, int slot, long start) {
         long end = horizon.getEndSecond(slot);
         if (!orders.isQueued(order)
                 || orders.getEarliestStart(order) > start
@@ -78,8 +86,7 @@ final class Crosser {
                         > orders.getMaxCost(order)) {
             return 0;
         }
-        Schedule schedule = book.readSchedule(order);
-        int fill = schedule.findFirstEndingAfter(start);
+        int fill = book.readSchedule(order).findFirstEndingAfter(start);
         if (schedule.isFull()
                 || (fill < schedule.size() && schedule.getStart(fill) < end && !schedule.givesRelief(fill))) {
             return 0;
@@ -88,17 +95,17 @@ final class Crosser {
         return matcher.computeRequestedWatts(order, slot);
     }
 
-    private void fill(int order, int slot, long start, int addedWatts) {
+    private void execute(int order, int slot, long start, int importWatts) {
+        int watts = orders.getDirection(order).getSign() * importWatts;
         long end = horizon.getEndSecond(slot);
         trader.begin(order);
-        book.workspace.homeBookings.load(book, order);
-        trader.increase(
-                order,
-                slot,
-                start,
-                (int) (end - start),
-                book.workspace.schedule.getPeakWatts(start, end) + addedWatts,
-                true);
-        trader.commitAndEmitChanges(order, EventType.FILLED);
+        if (watts > 0) {
+            book.workspace.homeBookings.load(book, order);
+            trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
+        } else {
+            trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), -watts);
+            releaser.retryAll();
+        }
+        trader.commitAndEmitChanges(order, watts > 0 ? EventType.FILLED : EventType.RELEASED);
     }
 }

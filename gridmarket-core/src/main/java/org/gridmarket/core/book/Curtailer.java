@@ -20,6 +20,7 @@ final class Curtailer {
     private final Horizon horizon;
     private final Trader trader;
     private final Schedule schedule;
+    private boolean due;
     private boolean blocked;
 
     Curtailer(Book book, Trader trader) {
@@ -30,16 +31,17 @@ final class Curtailer {
         schedule = book.workspace.schedule;
     }
 
-    /** Returns whether a curtailment waits for headroom. */
-    boolean isBlocked() {
-        return blocked;
+    /** Returns whether a curtailment is due or waits for headroom. */
+    boolean isActive() {
+        return due || blocked;
     }
 
     /** Curtails what is due, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (!blocked && !hasExcess()) {
+        if (!isActive()) {
             return false;
         }
+        due = false;
         RankedOrders holders = book.workspace.rankedOrders;
         holders.select(book, order -> orders.isLive(order) && holdsExcess(order));
         for (int index = holders.size() - 1; index >= 0; index--) {
@@ -50,19 +52,15 @@ final class Curtailer {
             int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : (int) getOwnExcessWatts(row);
             blocked |= remainingWatts > 0;
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
-                book.markCurveStale(Horizon.toOppositeRow(row));
+                book.changedRows.set(Horizon.toOppositeRow(row));
             }
         }
         return true;
     }
 
-    private boolean hasExcess() {
-        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
-            if (getOwnExcessWatts(row) > 0) {
-                return true;
-            }
-        }
-        return false;
+    /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
+    void checkRow(int row) {
+        due |= getOwnExcessWatts(row) > 0;
     }
 
     private long getOwnExcessWatts(int row) {
@@ -107,6 +105,7 @@ final class Curtailer {
     }
 
     void transfer(Codec codec) {
+        due = codec.transfer(due);
         blocked = codec.transfer(blocked);
     }
 }

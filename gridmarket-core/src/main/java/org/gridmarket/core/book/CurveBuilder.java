@@ -5,22 +5,34 @@ import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
 /** Turns a feeder's position and queue into the curves of its summary. */
 final class CurveBuilder {
+    private static final int ENERGY_PRICE = 0;
+    private static final int OWN_LIMIT = 1;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
     private final Matcher matcher;
     private final QueuedDemand demand;
     private final Curve curve;
+
+    /** The boundary values from which each row was last built. */
+    private final Table inputs;
+
+    private boolean reviewing;
 
     CurveBuilder(Book book, Matcher matcher) {
         this.book = book;
@@ -29,37 +41,87 @@ final class CurveBuilder {
         horizon = book.horizon;
         demand = book.workspace.queuedDemand;
         curve = book.workspace.curve;
+        inputs = new Table(horizon.getRowCount(), 2);
     }
 
-    boolean hasStaleCurves() {
-        return !book.staleCurves[0].isEmpty() || !book.staleCurves[1].isEmpty();
+    /** Makes the next {@link #publishCurves} write every row exactly. */
+    void review() {
+        reviewing = true;
     }
 
-    void publishStaleCurves() {
+    boolean hasChanges() {
+        return reviewing
+                || !book.changedRows.isEmpty()
+                || book.queueChanges[0].hasNewChanges()
+                || book.queueChanges[1].hasNewChanges();
+    }
+
+    void publishCurves() {
         for (Direction direction : Direction.BOTH) {
-            BitSet slots = book.staleCurves[direction.getIndex()];
+            BitSet slots = selectSlots(direction);
             if (!slots.isEmpty()) {
                 collectDemand(direction, slots);
                 for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
                     publishCurve(Horizon.toRow(slot, direction));
                 }
-                slots.clear();
             }
         }
+        book.changedRows.clear();
+        reviewing = false;
+    }
+
+    private BitSet selectSlots(Direction direction) {
+        QueueChanges changes = book.queueChanges[direction.getIndex()];
+        if (reviewing) {
+            changes.recordUrgent(0, horizon.getSlotCount());
+        }
+        BitSet slots = changes.pollSlots(horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
+        for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
+            if (Horizon.toDirection(row) == direction && isOutdated(row)) {
+                slots.set(Horizon.toSlot(row));
+            }
+        }
+        return slots;
+    }
+
+    /** Returns whether the parent believes in a queue that has left headroom at the gate unused. */
+    private boolean overstatesQueue(int row) {
+        Link link = book.boundary.getLink();
+        return horizon.hasReachedGate(Horizon.toSlot(row))
+                && book.offers.getFreeWatts(row) > 0
+                && link.getOutgoing(row, Summary.RENT_POINTS) > link.getOutgoing(row, Summary.FLOOR);
+    }
+
+    private boolean hasUnreportedSales(int row) {
+        boolean differs = false;
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            differs |= book.boundary.getLink().getOutgoing(row, Summary.SOLD + level)
+                    != book.positions.getSoldWatts(row, level);
+        }
+        return differs;
+    }
+
+    private boolean isOutdated(int row) {
+        return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
+                || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
+                || inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row)
+                || overstatesQueue(row)
+                || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
 
     private void collectDemand(Direction direction, BitSet slots) {
         demand.clear(horizon.getSlotCount());
-        if (orders.getQueuedCount(direction) + orders.getReleasePendingCount() == 0) {
-            return;
-        }
-        for (int order = 0; order < orders.getRowCount(); order++) {
+        long queuedWh = 0;
+        boolean waiting = orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
+        for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
+                queuedWh += orders.getUnfilledWh(order);
                 addOrder(order, slots);
             } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
                 addPendingRelease(order);
             }
         }
+        book.queueChanges[direction.getIndex()].setQueuedWh(queuedWh);
     }
 
     /** An order requests all the power it can use in a ranked slot. Further ahead, its energy is spread evenly. */
@@ -67,7 +129,9 @@ final class CurveBuilder {
         int endSlot = book.getEndSlot(order);
         int slot = horizon.getSlot(book.getWindowStart(order));
         for (; slot < endSlot && horizon.isRanked(slot); slot++) {
-            if (slots.get(slot)) {
+            if (slots.get(slot)
+                    && book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
+                            <= orders.getMaxCost(order)) {
                 book.readSchedule(order);
                 book.workspace.homeBookings.load(book, order);
                 addRequest(order, slot, matcher.computeRequestedWatts(order, slot));
@@ -90,12 +154,7 @@ final class CurveBuilder {
 
     private void addRequest(int order, int slot, long watts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
-        int rentLevel = RentLadder.TOP_LEVEL;
-        while (orders.hasLimitPrice(order)
-                && rentLevel >= 0
-                && book.maker.computeCostAtLevel(row, rentLevel) > orders.getMaxCost(order)) {
-            rentLevel--;
-        }
+        int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
         if (watts == 0 || rentLevel < 0) {
             return;
         }
@@ -135,13 +194,14 @@ final class CurveBuilder {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));
         }
+        book.queueChanges[Horizon.toDirection(row).getIndex()].setQueued(slot, queuedWatts > 0);
         if (horizon.isRanked(slot)
                 && book.maker.setGateLevel(row, curve.findRentLevel(book.boundary.getOwnLimit(row)))) {
-            book.offers.refresh(row);
-            book.offers.refresh(Horizon.toOppositeRow(row));
+            book.offers.refresh(slot);
         }
-        curve.publish(book.boundary, row);
-        book.boundary.releaseUnused(row, book.positions.getFloor(row));
+        curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
+        inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
+        inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
     }
 
     /**
@@ -163,5 +223,10 @@ final class CurveBuilder {
         }
         long openPermille = horizon.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
         return Math.max(watts, demandWatts * IntegerMath.PERMILLE / openPermille);
+    }
+
+    void transfer(Codec codec) {
+        inputs.transfer(codec);
+        reviewing = codec.transfer(reviewing);
     }
 }

@@ -1,6 +1,5 @@
 package org.gridmarket.core.book;
 
-import java.util.BitSet;
 import java.util.List;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -21,6 +20,7 @@ public final class Feeder implements Allocator {
     private final Book book;
     private final Horizon horizon;
     private final Matcher matcher;
+    private final Releaser releaser;
     private final OrderCloser closer;
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
@@ -30,27 +30,24 @@ public final class Feeder implements Allocator {
     private final Enrolment enrolment;
     private final BookQueries queries;
 
-    /** The rows whose boundary changed since the last report. */
-    private final BitSet invalidatedRows = new BitSet();
-
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
     /** @param pathIds the markets from the root down to this one */
     public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
-        book = new Book(pathIds, boundary, workspace);
+        book = new Book(pathIds, boundary, quotes, workspace);
         horizon = boundary.getHorizon();
         Trader trader = new Trader(book);
-        Releaser releaser = new Releaser(book, trader);
-        matcher = new Matcher(book, trader, quotes);
+        releaser = new Releaser(book, trader);
+        matcher = new Matcher(book, trader);
         closer = new OrderCloser(book, trader);
         commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
         queueServer = new QueueServer(book, trader, matcher, releaser, closer);
-        crosser = new Crosser(book, trader, matcher);
+        crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         curveBuilder = new CurveBuilder(book, matcher);
         enrolment = new Enrolment(book);
-        queries = new BookQueries(book, matcher, quotes, pathIds);
+        queries = new BookQueries(book, pathIds);
     }
 
     public DeviceTable getDevices() {
@@ -72,23 +69,27 @@ public final class Feeder implements Allocator {
 
     @Override
     public void invalidate(int row) {
-        invalidatedRows.set(row);
-        book.offers.refresh(row);
-        book.offers.refresh(Horizon.toOppositeRow(row));
-        book.offers.markPriceChanged();
-        book.markCurveStale(row);
+
+        book.offers.refresh(Horizon.toSlot(row));
+        curtailer.checkRow(row);
+
+        book.changedRows.set(row);
     }
 
     @Override
     public void review() {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.maker.setExpectedRent(row, book.shortages.getExpectedRent(row), book.shortages.getBindingDepth(row));
+            book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
+            curtailer.checkRow(row);
         }
-        for (int row = 0; row < horizon.getRowCount(); row++) {
-            book.offers.refresh(row);
-            book.markCurveStale(row);
+        queueServer.reviewAdvanceShares();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            book.offers.refresh(slot);
         }
-        book.offers.markPriceChanged();
+        releaser.retryAll();
+        curveBuilder.review();
+
         book.offers.markImproved(0, horizon.getSlotCount());
         nextCurveMillis = 0;
     }
@@ -121,17 +122,17 @@ public final class Feeder implements Allocator {
     public void report() {
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
-        for (int row = invalidatedRows.nextSetBit(0); row >= 0; row = invalidatedRows.nextSetBit(row + 1)) {
+        for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
         }
-        invalidatedRows.clear();
-        if (curveBuilder.hasStaleCurves() && clock.getRealMillis() >= nextCurveMillis) {
+
+        if (curveBuilder.hasChanges() && clock.getRealMillis() >= nextCurveMillis) {
             nextCurveMillis = clock.getRealMillis()
                     + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
                     - ShardClock.TICK_MILLIS / 2;
-            curveBuilder.publishStaleCurves();
+            curveBuilder.publishCurves();
         }
-        if (!curveBuilder.hasStaleCurves()) {
+        if (!curveBuilder.hasChanges()) {
             reportTotals(book.boundary.getLink());
         }
     }
@@ -151,7 +152,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void allocate() {
-        matcher.updateColdStart();
+
         if (curtailer.curtail()) {
             nextCurveMillis = 0;
         }
@@ -162,10 +163,11 @@ public final class Feeder implements Allocator {
 
     @Override
     public long getIdleUntilMillis() {
-        boolean busy = curveBuilder.hasStaleCurves()
+        boolean busy = curveBuilder.hasChanges()
                 || book.offers.hasImprovedRows()
-                || !invalidatedRows.isEmpty()
-                || curtailer.isBlocked();
+                || curtailer.isActive()
+                || releaser.isRetryDue();
+
         return busy ? 0 : closer.getNextExpiryMillis();
     }
 
@@ -180,23 +182,13 @@ public final class Feeder implements Allocator {
     }
 
     @Override
-    public int getRent(int row) {
-        return book.maker.getQuotedRent(row);
-    }
-
-    @Override
-    public boolean pollPriceChange() {
-        return book.offers.pollPriceChange();
-    }
-
-    @Override
     public void transfer(Codec codec) {
         book.transfer(codec);
-        matcher.transfer(codec);
+        releaser.transfer(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);
         enrolment.transfer(codec);
-        codec.transferBits(invalidatedRows);
+        curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
     }
 }

@@ -2,33 +2,27 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.fairness.Rationing;
-import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
 final class Matcher {
     private final Book book;
     private final Trader trader;
-    private final QuoteHistory quotes;
+
     private final OrderTable orders;
     private final Horizon horizon;
     private final Schedule schedule;
     private final Segments segments;
     private final HomeBookings homeBookings;
 
-    /** By direction, the result of {@link Rationing#computeColdDeferredPpm} at the last tick. */
-    private long[] coldDeferredPpm = new long[2];
-
-    Matcher(Book book, Trader trader, QuoteHistory quotes) {
+    Matcher(Book book, Trader trader) {
         this.book = book;
         this.trader = trader;
-        this.quotes = quotes;
+
         orders = book.orders;
         horizon = book.horizon;
         schedule = book.workspace.schedule;
@@ -36,37 +30,25 @@ final class Matcher {
         homeBookings = book.workspace.homeBookings;
     }
 
-    void updateColdStart() {
-        for (Direction direction : Direction.BOTH) {
-            coldDeferredPpm[direction.getIndex()] = book.rationing.computeColdDeferredPpm(direction);
-        }
-    }
-
-    long computeAdvanceLimitWh(int order) {
-        return book.rationing.computeAdvanceLimitWh(
-                order, coldDeferredPpm[orders.getDirection(order).getIndex()]);
-    }
-
-    boolean isLimitedByAdvanceShare(int row) {
-        return !horizon.hasReachedGate(Horizon.toSlot(row)) && book.shortages.isShortageExpected(row);
-    }
-
     /** Fills what it can of the order in the open transaction, at no worse than the prices of {@code quoteVersion}. */
     void fill(int order, long quoteVersion) {
         if (orders.getUnfilledWh(order) == 0) {
             return;
         }
-        collectSegments(order, quoteVersion);
-        long advanceWh = segments.size() == 0 ? 0 : computeAdvanceLimitWh(order) - orders.getFilledWh(order);
+        long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
+        long advanceWh = advanceLimitWh - orders.getFilledWh(order);
+        collectSegments(order, quoteVersion, advanceWh <= 0);
+
         while (segments.size() > 0 && orders.getUnfilledWh(order) > 0 && !schedule.isFull()) {
             int segment = segments.pollCheapest();
             long unfilledWh = orders.getUnfilledWh(order);
-            if (advanceWh >= unfilledWh || !isLimitedByAdvanceShare(toRow(order, segment))) {
+            if (advanceWh >= unfilledWh || !book.offers.isLimitedByAdvanceShare(toRow(order, segment))) {
                 fillSegment(order, segment, unfilledWh, quoteVersion);
             } else if (advanceWh > 0) {
                 advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
             }
         }
+        orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
     private long fillSegment(int order, int segment, long maxWh, long quoteVersion) {
@@ -86,7 +68,7 @@ final class Matcher {
 
     /** Returns a lower bound on what {@link #fill} would add to the workspace's schedule, which holds {@code filledWh}. */
     long computeFillableWh(int order, long filledWh, long quoteVersion) {
-        collectSegments(order, quoteVersion);
+        collectSegments(order, quoteVersion, false);
         long limitedWh = 0;
         long unlimitedWh = 0;
         for (int segment = 0; segment < Math.min(segments.size(), Schedule.MAX_SIZE - schedule.size()); segment++) {
@@ -94,12 +76,12 @@ final class Matcher {
             if (segment == 0 || segments.getSlot(segment) != segments.getSlot(segment - 1)) {
                 long energyWh = computeAvailableWh(
                         order, segment, computeMaxWatts(order, segment), Long.MAX_VALUE, quoteVersion);
-                boolean limited = isLimitedByAdvanceShare(toRow(order, segment));
+                boolean limited = book.offers.isLimitedByAdvanceShare(toRow(order, segment));
                 limitedWh += limited ? energyWh : 0;
                 unlimitedWh += limited ? 0 : energyWh;
             }
         }
-        return unlimitedWh + IntegerMath.clamp(computeAdvanceLimitWh(order) - filledWh, 0, limitedWh);
+        return unlimitedWh + IntegerMath.clamp(book.rationing.computeAdvanceLimitWh(order) - filledWh, 0, limitedWh);
     }
 
     private long computeMaxWatts(int order, int segment) {
@@ -124,13 +106,13 @@ final class Matcher {
         if (quoteVersion == Command.NO_QUOTE) {
             return orders.getMaxCost(order);
         }
-        int price = quotes.getPrice(quoteVersion, slot);
+        int price = book.quotes.getPrice(quoteVersion, slot);
         return price == QuoteHistory.NO_PRICE
                 ? Integer.MIN_VALUE
                 : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
     }
 
-    private void collectSegments(int order, long quoteVersion) {
+    private void collectSegments(int order, long quoteVersion, boolean deferred) {
         segments.clear();
         homeBookings.load(book, order);
         long windowStart = book.getWindowStart(order);
@@ -139,7 +121,9 @@ final class Matcher {
         for (int slot = horizon.getSlot(windowStart); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
             int cost = Math.max(book.offers.getCost(row), homeBookings.getCostFloor(slot));
-            if (book.offers.isOpenTo(row, orders.getLevel(order)) && cost <= getMaxCost(order, slot, quoteVersion)) {
+            if (book.offers.isOpenTo(row, orders.getLevel(order))
+                    && !(deferred && book.offers.isLimitedByAdvanceShare(row))
+                    && cost <= getMaxCost(order, slot, quoteVersion)) {
                 long start = Math.max(windowStart, horizon.getStartSecond(slot));
                 fill = collectSlotSegments(
                         slot, start, Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)), cost, fill);
@@ -182,9 +166,5 @@ final class Matcher {
         long completeWatts = Units.computePowerWatts(
                 Units.computeEnergyWh(heldWatts, end - start) + orders.getUnfilledWh(order), end - start);
         return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
-    }
-
-    void transfer(Codec codec) {
-        coldDeferredPpm = codec.transfer(coldDeferredPpm);
     }
 }

@@ -3,8 +3,10 @@ package org.gridmarket.core.book;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.pricing.MarketMaker;
+import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
@@ -21,12 +23,18 @@ final class Offers {
     /** The number of service levels, from gold, that can book. */
     private static final int OPEN_LEVEL_COUNT = 1;
 
+    private static final int ADVANCE_LIMITED = 2;
+
     /** Before the gate, less headroom than this is not worth an event. */
     private static final int MIN_ADVANCE_WATTS = 100;
+
+    /** With more headroom than this in both directions together, each side's fills soon make room for the other's. */
+    private static final int MAX_CROSSING_HEADROOM_WATTS = 1000;
 
     private final Boundary boundary;
     private final Horizon horizon;
     private final MarketMaker maker;
+    private final QuoteHistory quotes;
     private final Positions positions;
     private final OrderTable orders;
     private final Table rows;
@@ -34,15 +42,16 @@ final class Offers {
     /** The rows in which a queued order may now get something. */
     private final BitSet improvedRows = new BitSet();
 
-    private boolean priceChanged;
+    private final BitSet crossingSlots = new BitSet();
 
-    Offers(Boundary boundary, MarketMaker maker, Positions positions, OrderTable orders) {
+    Offers(Boundary boundary, MarketMaker maker, QuoteHistory quotes, Positions positions, OrderTable orders) {
+        this.quotes = quotes;
         this.boundary = boundary;
         this.maker = maker;
         this.positions = positions;
         this.orders = orders;
         horizon = boundary.getHorizon();
-        rows = new Table(horizon.getRowCount(), 2);
+        rows = new Table(horizon.getRowCount(), 3);
     }
 
     int getCost(int row) {
@@ -53,32 +62,60 @@ final class Offers {
         return level < rows.get(row, OPEN_LEVEL_COUNT);
     }
 
+    boolean isLimitedByAdvanceShare(int row) {
+        return rows.get(row, ADVANCE_LIMITED) != 0;
+    }
+
+    void setShortageExpected(int row, boolean expected) {
+        rows.set(row, ADVANCE_LIMITED, expected && !horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : 0);
+    }
+
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
         return horizon.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
                 - positions.getWatts(row);
     }
 
-    /** Brings {@code row} up to date after its position, net energy or boundary changed. */
-    void refresh(int row) {
-        if (!boundary.isOpen(row)) {
-            return;
+    /** Brings {@code slot} up to date after its position, net energy or boundary changed. */
+    void refresh(int slot) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        int exportRow = Horizon.toRow(slot, Direction.EXPORT);
+        if (boundary.isOpen(importRow)) {
+            int importRent = maker.getQuotedRent(importRow);
+            int exportRent = maker.getQuotedRent(exportRow);
+            quotes.setRent(importRow, importRent);
+            quotes.setRent(exportRow, exportRent);
+            refreshRow(importRow, boundary.getEnergyPrice(importRow) + importRent - exportRent);
+            refreshRow(exportRow, maker.computeCost(exportRow, 0));
+            crossingSlots.set(slot, getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
         }
-        int cost = maker.computeCost(row, 0);
+    }
+
+    /** Returns the headroom of {@code row} without holdback. */
+    long getFreeWatts(int row) {
+        return Math.max(0, boundary.getTradingLimit(row) - positions.getWatts(row));
+    }
+
+    /** Returns the first slot from {@code slot} on with almost no headroom in either direction, or -1. */
+    int findCrossingSlot(int slot) {
+        return crossingSlots.nextSetBit(slot);
+    }
+
+    private void refreshRow(int row, int cost) {
         int openLevelCount = countOpenLevels(row);
         int oldOpenLevelCount = rows.get(row, OPEN_LEVEL_COUNT);
         boolean waiting = orders.getQueuedCount(Horizon.toDirection(row)) + orders.getReleasePendingCount() > 0;
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && cost < getCost(row)))) {
             improvedRows.set(row);
         }
-        priceChanged |= cost != getCost(row);
+
         rows.set(row, COST, cost);
         rows.set(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
     }
 
     private int countOpenLevels(int row) {
         int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
-        int count = boundary.getOpenLevelCount(row);
+        int count = boundary.isOpen(row) ? boundary.getOpenLevelCount(row) : 0;
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;
         }
@@ -107,23 +144,14 @@ final class Offers {
         return openRows.toIntArray();
     }
 
-    void markPriceChanged() {
-        priceChanged = true;
-    }
-
-    boolean pollPriceChange() {
-        boolean changed = priceChanged;
-        priceChanged = false;
-        return changed;
-    }
-
     void closeSlot() {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
+        crossingSlots.clear();
     }
 
     void transfer(Codec codec) {
         rows.transfer(codec);
         codec.transferBits(improvedRows);
-        priceChanged = codec.transfer(priceChanged);
+        codec.transferBits(crossingSlots);
     }
 }

@@ -50,7 +50,7 @@ final class OrderCloser {
             HomeBookings homeBookings = book.workspace.homeBookings;
             homeBookings.load(book, order);
             orders.loadSchedule(order, book.workspace.schedule);
-            long watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
+            int watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
             if (watts > 0
                     && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
                 deniedWh = Units.computeEnergyWh(watts, end - start) / homeBookings.getWaitingOrderCount();

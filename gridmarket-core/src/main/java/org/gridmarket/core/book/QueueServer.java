@@ -1,5 +1,8 @@
 package org.gridmarket.core.book;
 
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -24,8 +27,11 @@ final class QueueServer {
     }
 
     void servePendingReleases() {
+        if (!releaser.pollRetry()) {
+            return;
+        }
         for (int order = 0; order < orders.getRowCount() && orders.getReleasePendingCount() > 0; order++) {
-            if (orders.isReleasePending(order) && releaser.canProgress(order)) {
+            if (orders.isReleasePending(order)) {
                 trader.begin(order);
                 releaser.releaseExcess(order);
                 trader.commitAndEmitChanges(order, EventType.RELEASED);
@@ -35,16 +41,48 @@ final class QueueServer {
         }
     }
 
+    /** Lets a deferred order book ahead again if its advance share has grown. */
+    void reviewAdvanceShares() {
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isQueued(order) && orders.isDeferred(order)) {
+                orders.setDeferred(order, orders.getFilledWh(order) >= book.rationing.computeAdvanceLimitWh(order));
+            }
+        }
+    }
+
     void serveOrders() {
-        int[] openRows = book.offers.reopenImprovedRows();
+        if (book.offers.hasImprovedRows()) {
+            int[] openRows = book.offers.reopenImprovedRows();
+            for (Direction direction : Direction.BOTH) {
+                serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));
+            }
+        }
+    }
+
+    private static int[] filterRows(int[] rows, IntPredicate filter) {
+        int[] kept = new int[rows.length];
+        int count = 0;
+        for (int row : rows) {
+            if (filter.test(row)) {
+                kept[count++] = row;
+            }
+        }
+        return Arrays.copyOf(kept, count);
+    }
+
+    private void serveOrders(Direction direction, int[] openRows) {
         if (openRows.length == 0) {
             return;
         }
+        int[] unlimitedRows = filterRows(openRows, row -> !book.offers.isLimitedByAdvanceShare(row));
+        IntPredicate canBook = order -> orders.isQueued(order)
+                && orders.getDirection(order) == direction
+                && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
         RankedOrders candidates = book.workspace.rankedOrders;
-        candidates.select(book, order -> orders.isQueued(order) && canBookAny(order, openRows));
+        candidates.select(book, canBook);
         for (int index = 0; index < candidates.size(); index++) {
             int order = candidates.get(index);
-            if (canBookAny(order, openRows)) {
+            if (canBook.test(order)) {
                 trader.begin(order);
                 matcher.fill(order, Command.NO_QUOTE);
                 trader.commitAndEmitChanges(order, EventType.FILLED);
@@ -56,7 +94,6 @@ final class QueueServer {
         for (int row : rows) {
             int slot = Horizon.toSlot(row);
             if (book.offers.isOpenTo(row, orders.getLevel(order))
-                    && Horizon.toDirection(row) == orders.getDirection(order)
                     && book.offers.getCost(row) <= orders.getMaxCost(order)
                     && book.horizon.getStartSecond(slot) < orders.getDeadline(order)
                     && book.horizon.getEndSecond(slot) > orders.getEarliestStart(order)) {

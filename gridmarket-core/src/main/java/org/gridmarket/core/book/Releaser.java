@@ -1,8 +1,11 @@
 package org.gridmarket.core.book;
 
+import java.util.BitSet;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /** Releases the fills that no longer fit an order's terms. What others rely on stays firm and waits for headroom. */
 final class Releaser {
@@ -11,6 +14,11 @@ final class Releaser {
     private final OrderTable orders;
     private final Schedule schedule;
     private final ReleasePlan plan;
+
+    /** The rows in which a release waits for headroom. */
+    private final BitSet awaitedRows = new BitSet();
+
+    private boolean retryDue;
 
     Releaser(Book book, Trader trader) {
         this.book = book;
@@ -23,28 +31,46 @@ final class Releaser {
     /** Releases what it can in the open transaction. A release is a trade, so it too waits for a valid quote. */
     void releaseExcess(int order) {
         boolean pending = plan.compute(orders, order, schedule);
-        if (pending && book.horizon.getClock().isCurrentQuoteValid()) {
+        if (pending && !book.horizon.getClock().isCurrentQuoteValid()) {
+            retryAll();
+        } else if (pending) {
             pending = false;
             for (int fill = schedule.size() - 1; fill >= 0; fill--) {
                 int watts = plan.getReleasedWatts(schedule, fill);
-                pending |= watts > 0 && trader.reduce(order, fill, watts, FillKind.RELEASE) < watts;
+                if (watts > 0 && trader.reduce(order, fill, watts, FillKind.RELEASE) < watts) {
+                    pending = true;
+                    awaitHeadroom(order, fill);
+                }
             }
         }
         orders.setReleasePending(order, pending);
     }
 
-    /** Returns whether {@link #releaseExcess} would release anything, or find that nothing is left to release. */
-    boolean canProgress(int order) {
-        if (!plan.compute(orders, order, book.readSchedule(order))) {
-            return true;
+    private void awaitHeadroom(int order, int fill) {
+        awaitedRows.set(Horizon.toRow(
+                book.horizon.getSlot(schedule.getStart(fill)),
+                orders.getDirection(order).getOpposite()));
+    }
+
+    boolean isRetryDue() {
+        return retryDue;
+    }
+
+    void retryAll() {
+        retryDue = true;
+    }
+
+    /** Returns whether the pending releases are worth another attempt, which the caller must then make for all. */
+    boolean pollRetry() {
+        boolean due = retryDue;
+        for (int row = awaitedRows.nextSetBit(0); row >= 0 && !due; row = awaitedRows.nextSetBit(row + 1)) {
+            due = book.offers.getFreeWatts(row) > 0;
         }
-        for (int fill = 0; fill < schedule.size(); fill++) {
-            if (plan.getReleasedWatts(schedule, fill) > 0
-                    && trader.getReducibleWatts(order, fill, FillKind.RELEASE) > 0) {
-                return true;
-            }
+        if (due) {
+            retryDue = false;
+            awaitedRows.clear();
         }
-        return false;
+        return due;
     }
 
     /**
@@ -63,5 +89,10 @@ final class Releaser {
             schedule.update(fill, schedule.getWatts(fill) - watts, 0);
         }
         return filledWh;
+    }
+
+    void transfer(Codec codec) {
+        codec.transferBits(awaitedRows);
+        retryDue = codec.transfer(retryDue);
     }
 }

@@ -25,6 +25,14 @@ final class Trader {
     private final Schedule schedule;
     private final EventBuffer event;
 
+    // The order's demand at the start of the open transaction.
+    private int oldQueuedWh;
+    private int oldFirstSlot;
+    private int oldEndSlot;
+    private int oldMaxCost;
+    private int oldUsableWatts;
+    private boolean oldReleasePending;
+
     Trader(Book book) {
         this.book = book;
         orders = book.orders;
@@ -35,7 +43,12 @@ final class Trader {
 
     /** Loads the order's undelivered fills. A fill that has ended inside the current slot returns its headroom. */
     void begin(int order) {
-        markDemandStale(order);
+        oldQueuedWh = getQueuedWh(order);
+        oldFirstSlot = oldQueuedWh == 0 ? 0 : book.getFirstSlot(order);
+        oldEndSlot = oldQueuedWh == 0 ? 0 : book.getEndSlot(order);
+        oldMaxCost = orders.getMaxCost(order);
+        oldUsableWatts = orders.getUsableWatts(order);
+        oldReleasePending = orders.isReleasePending(order);
         orders.loadSchedule(order, schedule);
         long nowSecond = horizon.getTradingSecond();
         for (int fill = 0; fill < schedule.size() && schedule.getEnd(fill) <= nowSecond; fill++) {
@@ -45,6 +58,15 @@ final class Trader {
             }
         }
         schedule.dropBefore(nowSecond);
+    }
+
+    /** Moves the order's sold power to {@code level}, before an amendment changes the order's level. */
+    void moveToLevel(int order, int level) {
+        for (int fill = 0; level != orders.getLevel(order) && fill < schedule.size(); fill++) {
+            int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
+            book.positions.add(row, orders.getLevel(order), -schedule.getWatts(fill), false);
+            book.positions.add(row, level, schedule.getWatts(fill), false);
+        }
     }
 
     /** Raises the order's power in one segment to {@code watts}. The order's {@link HomeBookings} must be loaded. */
@@ -74,6 +96,17 @@ final class Trader {
             book.offers.markImproved(slot, slot + 1);
         }
         return (int) reducedWatts;
+    }
+
+    /** Releases {@code watts} of a fill against an equal change of another order, so that it needs no headroom. */
+    void releaseCrossed(int order, int fill, int watts) {
+        change(
+                order,
+                horizon.getSlot(schedule.getStart(fill)),
+                fill,
+                schedule.getWatts(fill) - watts,
+                FillKind.RELEASE,
+                true);
     }
 
     long getReducibleWatts(int order, int fill, FillKind kind) {
@@ -151,10 +184,9 @@ final class Trader {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int oppositeRow = Horizon.toOppositeRow(row);
         book.positions.add(row, orders.getLevel(order), watts, givesRelief);
-        book.offers.refresh(row);
-        book.offers.refresh(oppositeRow);
-        book.markCurveStale(row);
-        book.markCurveStale(oppositeRow);
+        book.offers.refresh(slot);
+        book.changedRows.set(row);
+        book.changedRows.set(oppositeRow);
     }
 
     private void checkPosition(int row) {
@@ -174,16 +206,32 @@ final class Trader {
             orders.recordDenial(order, 0, horizon.getTradingSecond());
         }
         orders.setQueued(order, queued);
-        markDemandStale(order);
+        recordQueueChange(order);
     }
 
-    private void markDemandStale(int order) {
+    private int getQueuedWh(int order) {
+        return orders.isQueued(order) ? orders.getUnfilledWh(order) : 0;
+    }
+
+    private void recordQueueChange(int order) {
         Direction direction = orders.getDirection(order);
-        if (orders.isQueued(order)) {
-            book.staleCurves[direction.getIndex()].set(book.getFirstSlot(order), book.getEndSlot(order));
+        QueueChanges changes = book.queueChanges[direction.getIndex()];
+        int queuedWh = getQueuedWh(order);
+        if (queuedWh > 0 || oldQueuedWh > 0) {
+            int firstSlot = book.getFirstSlot(order);
+            int endSlot = book.getEndSlot(order);
+            if (firstSlot == oldFirstSlot
+                    && endSlot == oldEndSlot
+                    && orders.getMaxCost(order) == oldMaxCost
+                    && orders.getUsableWatts(order) == oldUsableWatts) {
+                changes.record(firstSlot, endSlot, Math.abs(queuedWh - oldQueuedWh));
+            } else {
+                changes.record(oldFirstSlot, oldEndSlot, oldQueuedWh);
+                changes.record(firstSlot, endSlot, queuedWh);
+            }
         }
-        if (orders.isReleasePending(order)) {
-            book.staleCurves[direction.getOpposite().getIndex()].set(
+        if (orders.isReleasePending(order) != oldReleasePending) {
+            book.queueChanges[direction.getOpposite().getIndex()].recordUrgent(
                     0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)));
         }
     }

@@ -16,9 +16,9 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Clearing implements Allocator {
     private final Boundary boundary;
     private final Horizon horizon;
+    private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
     private final ScarcityOutlook outlook;
     private final Curve sum = new Curve();
@@ -37,20 +38,20 @@ public final class Clearing implements Allocator {
     private TargetPlanner planner;
     private Escrow escrow;
 
-    private final Table rentLevels;
     private final BitSet rowsToReport = new BitSet();
     private final BitSet rowsToClear = new BitSet();
     private boolean headerChanged = true;
+    private boolean reviewing;
     private boolean forecastChanged;
-    private boolean priceChanged;
 
     /** @param network takes a signal to a child on another shard */
-    public Clearing(Boundary boundary, BiConsumer<String, Update> network) {
+    public Clearing(Boundary boundary, QuoteHistory quotes, BiConsumer<String, Update> network) {
+        this.quotes = quotes;
         this.boundary = boundary;
         this.network = network;
         horizon = boundary.getHorizon();
         outlook = new ScarcityOutlook(boundary);
-        rentLevels = new Table(horizon.getRowCount(), 1);
+
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
     }
@@ -125,11 +126,12 @@ public final class Clearing implements Allocator {
         rowsToReport.set(0, horizon.getRowCount());
         rowsToClear.set(0, horizon.getRowCount());
         headerChanged = true;
+        reviewing = true;
     }
 
     @Override
     public void closeSlot() {
-        rentLevels.shiftRows(Horizon.ROWS_PER_SLOT);
+
         for (Child child : children) {
             child.getLink().closeSlot();
         }
@@ -139,12 +141,13 @@ public final class Clearing implements Allocator {
     public void report() {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             sumCurves(row);
-            sum.publish(boundary, row);
+            sum.publish(boundary, row, reviewing || horizon.isRanked(Horizon.toSlot(row)));
             if (boundary.getAllowance(row) > boundary.getTarget(row)) {
                 boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
             }
         }
         rowsToReport.clear();
+        reviewing = false;
         if (headerChanged) {
             headerChanged = false;
             sumHeaders();
@@ -209,7 +212,7 @@ public final class Clearing implements Allocator {
         long[] targets =
                 curtailing ? planner.planCurtailment(row, curtailmentLimit) : planner.planTargets(row, sum, budget);
         if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
-            planner.applyDeadband(row, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
+            planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
         for (int index = 0; index < children.length; index++) {
             Link link = children[index].getLink();
@@ -232,8 +235,8 @@ public final class Clearing implements Allocator {
         if (horizon.hasReachedGate(slot) && sum.get(Summary.BAND_POINTS) > Math.max(0, ownLimit)) {
             outlook.recordRationing(Horizon.toDirection(row));
         }
-        rentLevels.set(row, 0, rentLevel);
-        priceChanged = true;
+        quotes.setRent(row, RentLadder.computeRent(boundary, row, rentLevel, 0));
+
         boolean binding = rentLevel > 0
                 ? rentLevel > boundary.getRentLevel(row)
                 : openLevelCount < boundary.getOpenLevelCount(row);
@@ -268,18 +271,6 @@ public final class Clearing implements Allocator {
     }
 
     @Override
-    public int getRent(int row) {
-        return RentLadder.computeRent(boundary, row, rentLevels.get(row, 0), 0);
-    }
-
-    @Override
-    public boolean pollPriceChange() {
-        boolean changed = priceChanged;
-        priceChanged = false;
-        return changed;
-    }
-
-    @Override
     public void transfer(Codec codec) {
         List<String> childIds = codec.transferList(listChildIds(), "", codec::transfer);
         if (codec.isReading()) {
@@ -289,11 +280,11 @@ public final class Clearing implements Allocator {
             child.transfer(codec);
         }
         outlook.transfer(codec);
-        rentLevels.transfer(codec);
+
         codec.transferBits(rowsToReport);
         codec.transferBits(rowsToClear);
         headerChanged = codec.transfer(headerChanged);
+        reviewing = codec.transfer(reviewing);
         forecastChanged = codec.transfer(forecastChanged);
-        priceChanged = codec.transfer(priceChanged);
     }
 }

@@ -64,14 +64,14 @@ final class TargetPlanner {
         }
     }
 
-    /** Reverts small changes to the planned targets, unless a queue waits for the rise or the budget needs the fall. */
-    void applyDeadband(int row, long budget, int deadbandPermille) {
+    /** Reverts small changes to the planned targets, unless the rise clears a queue or the budget needs the fall. */
+    void applyDeadband(int row, Curve sum, long budget, int deadbandPermille) {
+        boolean rationing = sum.get(Summary.BAND_POINTS) > budget;
         long spareWatts = budget;
         for (int index = 0; index < children.length; index++) {
             Child child = children[index];
             if (isSmallRise(child.getTarget(row), targets[index], deadbandPermille)
-                    && !child.hasQueue(row)
-                    && child.getTarget(row) >= child.getSummary(row, Summary.FLOOR)) {
+                    && child.getTarget(row) >= child.getSummary(row, rationing ? Summary.FLOOR : Summary.BAND_POINTS)) {
                 targets[index] = child.getTarget(row);
             }
             spareWatts -= targets[index];

@@ -108,7 +108,7 @@ public final class Rationing {
     }
 
     /** Returns the share of a silver or bronze order that waits for the gate while the feeder has no history. */
-    public int computeColdDeferredPpm(Direction direction) {
+    private int computeColdDeferredPpm(Direction direction) {
         if (!shortages.isCold()) {
             return 0;
         }
@@ -119,12 +119,14 @@ public final class Rationing {
     }
 
     /** Returns the filled energy up to which the order may book, before the gate, slots that are expected to be short. */
-    public long computeAdvanceLimitWh(int order, long coldDeferredPpm) {
+    public long computeAdvanceLimitWh(int order) {
         long meanPpm = computeLevelShortfallPpm(order);
         long deferredPpm = meanPpm == 0
                 ? 0
                 : rules.get(Parameter.ADVANCE_SHARE_GAIN) * (2 * meanPpm - computeHomeShortfallPpm(order));
-        long minimumPpm = orders.getLevel(order) == ServiceLevel.GOLD.ordinal() ? 0 : coldDeferredPpm;
+        long minimumPpm = orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
+                ? 0
+                : computeColdDeferredPpm(orders.getDirection(order));
         long energyWh = orders.getEnergyWh(order);
         if (deferredPpm <= 0 && minimumPpm == 0) {
             return energyWh;

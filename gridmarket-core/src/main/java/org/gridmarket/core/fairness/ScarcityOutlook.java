@@ -48,19 +48,12 @@ public final class ScarcityOutlook {
         return unservedWh <= 0 ? 0 : (int) IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh);
     }
 
-    /** Returns typical daily demand as a share of a day at the open slots' mean headroom, up to 100%. */
+    /** Returns typical daily demand as a share of a day's headroom, up to 100%. */
     static int computePressurePermille(Boundary boundary, Direction direction) {
-        long totalWatts = 0;
-        int openSlotCount = 0;
-        for (int slot = 0; slot < boundary.getHorizon().getSlotCount(); slot++) {
-            int row = Horizon.toRow(slot, direction);
-            if (boundary.isOpen(row)) {
-                totalWatts += Math.max(0, boundary.getOwnLimit(row));
-                openSlotCount++;
-            }
-        }
         long dailyWh = boundary.getLink().getOutgoingHeader(Summary.Header.TYPICAL_DAILY_WH + direction.getIndex());
-        long ownPermille = dailyWh * openSlotCount * IntegerMath.PERMILLE / Math.max(1, totalWatts * 24);
+        long ownPermille = dailyWh
+                * IntegerMath.PERMILLE
+                / Math.max(1, boundary.getCapacity().getDailyWh(direction));
         long inheritedPermille =
                 boundary.getLink().getIncomingHeader(Signal.Header.PRESSURE_PERMILLE + direction.getIndex());
         return (int) IntegerMath.clamp(

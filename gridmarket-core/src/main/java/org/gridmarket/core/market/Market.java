@@ -58,7 +58,7 @@ final class Market {
         pathIds.add(node.id());
         allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace)
-                : new Clearing(boundary, network);
+                : new Clearing(boundary, quotes, network);
     }
 
     NetworkNode getNode() {
@@ -97,6 +97,7 @@ final class Market {
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
             allocator.closeSlot();
             boundary.closeSlot();
+            quotes.closeSlot();
             horizon.closeSlot();
         }
         horizon.review();
@@ -195,9 +196,7 @@ final class Market {
     /** The downward half of a tick. A parent on the same shard has already signalled. */
     void allocate() {
         allocator.allocate();
-        if (allocator.pollPriceChange()) {
-            quotes.record(allocator);
-        }
+        quotes.record();
         Capacity capacity = boundary.getCapacity();
         boolean busy = capacity.hasExcess()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion()

@@ -39,6 +39,7 @@ public final class OrderTable {
     private static final int QUEUED = 16;
     private static final int CANCELLED = 32;
     private static final int RELEASE_PENDING = 64;
+    private static final int DEFERRED = 128;
 
     private final Table orders = new Table(0, 16);
     private final TextColumn ids = new TextColumn(orders, ID);
@@ -292,6 +293,15 @@ public final class OrderTable {
         } else {
             queuedBuyCount += setFlag(order, QUEUED, queued);
         }
+    }
+
+    /** Returns whether the order had used up its advance share when it was last matched. */
+    public boolean isDeferred(int order) {
+        return hasFlag(order, DEFERRED);
+    }
+
+    public void setDeferred(int order, boolean deferred) {
+        setFlag(order, DEFERRED, deferred);
     }
 
     public boolean isReleasePending(int order) {

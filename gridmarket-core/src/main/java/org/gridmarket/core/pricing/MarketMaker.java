@@ -89,6 +89,18 @@ public final class MarketMaker {
         return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row) + computeRent(row, level);
     }
 
+    /** Returns the highest rent level of {@code row} whose cost is at most {@code maxCost}, or -1. */
+    public int findHighestAcceptedLevel(int row, int maxCost) {
+        if (maxCost == Integer.MAX_VALUE || computeCostAtLevel(row, RentLadder.TOP_LEVEL) <= maxCost) {
+            return RentLadder.TOP_LEVEL;
+        }
+        int level = -1;
+        while (computeCostAtLevel(row, level + 1) <= maxCost) {
+            level++;
+        }
+        return level;
+    }
+
     /** Returns the cost without the feeder's own rent, at which a buy and a sell cross. */
     public int computeBoundaryCost(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);

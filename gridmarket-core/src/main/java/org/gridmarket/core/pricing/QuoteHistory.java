@@ -1,6 +1,7 @@
 package org.gridmarket.core.pricing;
 
-import org.gridmarket.core.allowance.Allocator;
+import java.util.Arrays;
+import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -29,33 +30,52 @@ public final class QuoteHistory {
     private final Table entries;
 
     /** The rent of each row in the latest entry. */
-    private final Table rents;
+    private final int[] latestRents;
 
+    /** The entry and the rents that the next tick will record. */
+    private final int[] nextEntry;
+
+    private final int[] nextRents;
     private int latestEntry;
+    private boolean changed;
 
     public QuoteHistory(Boundary boundary) {
         this.boundary = boundary;
         horizon = boundary.getHorizon();
-        entries = new Table(ENTRY_COUNT, PRICES + horizon.getSlotCount());
-        rents = new Table(horizon.getRowCount(), 1);
+        nextEntry = new int[PRICES + horizon.getSlotCount()];
+        Arrays.fill(nextEntry, NO_PRICE);
+        entries = new Table(ENTRY_COUNT, nextEntry.length);
+        latestRents = new int[horizon.getRowCount()];
+        nextRents = new int[horizon.getRowCount()];
     }
 
-    /** Records the allocator's prices as those of the current quote version. */
-    public void record(Allocator allocator) {
-        latestEntry = (latestEntry + 1) % ENTRY_COUNT;
-        entries.setLong(latestEntry, FIRST_VERSION, horizon.getClock().getQuoteVersion());
-        entries.set(latestEntry, START_SECOND, (int) horizon.getStartSecond(0));
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            int importRow = Horizon.toRow(slot, Direction.IMPORT);
-            int exportRow = Horizon.toRow(slot, Direction.EXPORT);
-            int price = NO_PRICE;
-            if (boundary.isOpen(importRow)) {
-                rents.set(importRow, 0, allocator.getRent(importRow));
-                rents.set(exportRow, 0, allocator.getRent(exportRow));
-                price = boundary.getEnergyPrice(importRow) + rents.get(importRow, 0) - rents.get(exportRow, 0);
-            }
-            entries.set(latestEntry, PRICES + slot, price);
+    /** Sets the rent of the open {@code row} for the next quote, together with the boundary's energy price. */
+    public void setRent(int row, int rent) {
+        changed |= nextRents[row] != rent;
+        nextRents[row] = rent;
+        int slot = Horizon.toSlot(row);
+        int price = boundary.getEnergyPrice(row)
+                + Horizon.toDirection(row).getSign() * (rent - nextRents[Horizon.toOppositeRow(row)]);
+        changed |= nextEntry[PRICES + slot] != price;
+        nextEntry[PRICES + slot] = price;
+    }
+
+    /** Records the present prices as those of the current quote version. */
+    public void record() {
+        if (changed) {
+            changed = false;
+            latestEntry = (latestEntry + 1) % ENTRY_COUNT;
+            entries.copyRowFrom(latestEntry, nextEntry, 0);
+            entries.setLong(latestEntry, FIRST_VERSION, horizon.getClock().getQuoteVersion());
+            entries.set(latestEntry, START_SECOND, (int) horizon.getStartSecond(0));
+            System.arraycopy(nextRents, 0, latestRents, 0, nextRents.length);
         }
+    }
+
+    public void closeSlot() {
+        System.arraycopy(nextEntry, PRICES + 1, nextEntry, PRICES, horizon.getSlotCount() - 1);
+        nextEntry[nextEntry.length - 1] = NO_PRICE;
+        System.arraycopy(nextRents, Horizon.ROWS_PER_SLOT, nextRents, 0, nextRents.length - Horizon.ROWS_PER_SLOT);
     }
 
     /** Returns the price of {@code slot} in the valid quote {@code version}, or {@link #NO_PRICE}. */
@@ -76,8 +96,8 @@ public final class QuoteHistory {
         if (price == NO_PRICE) {
             return null;
         }
-        int importRent = rents.get(Horizon.toRow(entrySlot, Direction.IMPORT), 0);
-        int exportRent = rents.get(Horizon.toRow(entrySlot, Direction.EXPORT), 0);
+        int importRent = latestRents[Horizon.toRow(entrySlot, Direction.IMPORT)];
+        int exportRent = latestRents[Horizon.toRow(entrySlot, Direction.EXPORT)];
         return new Quote.SlotPrice(
                 horizon.getStartMillis(slot), price - importRent + exportRent, importRent, exportRent);
     }
@@ -93,7 +113,10 @@ public final class QuoteHistory {
 
     public void transfer(Codec codec) {
         entries.transfer(codec);
-        rents.transfer(codec);
+        for (int[] values : List.of(latestRents, nextEntry, nextRents)) {
+            codec.transferInts(values, values.length);
+        }
+        changed = codec.transfer(changed);
         latestEntry = codec.transfer(latestEntry);
     }
 }
