@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.Limits;
@@ -66,10 +67,11 @@ final class ResultRecorder implements AutoCloseable {
     }
 
     private Settlement readSettlement(FleetConnection connection) throws InterruptedException {
+        Set<Integer> shardIds = connection.listShardIds();
         for (int attempt = 1; ; attempt++) {
             long startNanos = System.nanoTime();
-            Settlement result =
-                    Futures.await(connection.getClient().getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS));
+            Settlement result = Futures.await(
+                    connection.getClient().getQueries().getSettlement(shardIds, 0, Limits.MAX_TIME_MILLIS));
             boolean isSimultaneous = System.nanoTime() - startNanos <= MAX_READ_NANOS;
             if (coversRecordedEvents(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
                 return result;

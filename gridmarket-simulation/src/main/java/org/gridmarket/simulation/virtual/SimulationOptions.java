@@ -10,14 +10,14 @@ import org.gridmarket.core.config.MarketParameters;
  * @param clockSpeed market time over monotonic time; price rounds are {@code 250 * clockSpeed} ms of market time apart
  */
 public record SimulationOptions(MarketParameters parameters, int clockSpeed, int threadCount) {
-    /** See journal/virtual-time.md for the run time and the allocation quality at each speed. */
-    public static final int DEFAULT_CLOCK_SPEED = 40;
-
-    /** Leaves four price rounds in the default gate of two minutes. */
-    private static final int MAX_CLOCK_SPEED = 120;
+    /**
+     * Also the maximum: it leaves four price rounds in a gate of two minutes. See journal/virtual-time.md for the run
+     * time and the allocation quality at each speed.
+     */
+    public static final int DEFAULT_CLOCK_SPEED = 120;
 
     public SimulationOptions {
-        Limits.checkRange("clock speed", clockSpeed, 1, MAX_CLOCK_SPEED);
+        Limits.checkRange("clock speed", clockSpeed, 1, DEFAULT_CLOCK_SPEED);
         Limits.checkRange("thread count", threadCount, 1, 4096);
     }
 

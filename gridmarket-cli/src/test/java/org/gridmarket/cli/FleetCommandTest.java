@@ -1,0 +1,164 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.simulation.fleet.LiveFleet;
+import org.gridmarket.simulation.fleet.LiveFleetOptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class FleetCommandTest {
+    private static final String CLOCK_START = "2027-01-12T19:00:00Z";
+
+    @TempDir
+    Path directory;
+
+    private Scenario scenario;
+
+    private static String runCommand(Object... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        String[] texts = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
+        int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(texts);
+        assertThat(exitCode).as("%s", output).isZero();
+        return output.toString();
+    }
+
+    private String runFleet(String outputName, String... options) {
+        Stream<Object> common = Stream.of(
+                "fleet",
+                directory.resolve("scenario"),
+                "--cluster",
+                directory.resolve("cluster/cluster.json"),
+                "--output-directory",
+                directory.resolve(outputName));
+        return runCommand(Stream.concat(common, Arrays.stream(options)).toArray());
+    }
+
+    private LocalCluster startCluster(double clockSpeed) throws Exception {
+        ClockDefinition clock =
+                new ClockDefinition(true, Instant.parse(CLOCK_START).toEpochMilli(), clockSpeed);
+        return InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+    }
+
+    private List<String> readRows(String file) throws IOException {
+        return Files.readAllLines(directory.resolve(file)).stream().skip(1).toList();
+    }
+
+    private BigDecimal sumColumn(String file, int index) throws IOException {
+        return readRows(file).stream()
+                .map(row -> new BigDecimal(row.split(",", -1)[index]))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private void assertSettlementCoversFills(String outputName) throws IOException {
+        String settlement = outputName + "/settlement.csv";
+        assertThat(sumColumn(outputName + "/fills.csv", 10))
+                .isNotZero()
+                .isEqualByComparingTo(sumColumn(settlement, 2).subtract(sumColumn(settlement, 3)));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(20);
+        }
+    }
+
+    @BeforeEach
+    void generateScenario() {
+        runCommand(
+                "generate",
+                "evening-peak",
+                "--scale",
+                "0.0002",
+                "--seed",
+                4,
+                "--output-directory",
+                directory.resolve("scenario"));
+        scenario = Scenario.open(directory.resolve("scenario"));
+    }
+
+    @Test
+    void decidesEachRowOnceOverResumedAndPartitionedRunsWithALeaderKilled() throws Exception {
+        Instant until = Instant.parse(CLOCK_START).plusSeconds(300);
+        long rowCount = readRows("scenario/orders.csv").stream()
+                .filter(row -> !Instant.parse(row.split(",", -1)[0]).isAfter(until))
+                .count();
+        try (LocalCluster cluster = startCluster(60)) {
+            runFleet("first", "--until", "2027-01-12T17:00:00Z");
+            CompletableFuture<String> part = CompletableFuture.supplyAsync(
+                    () -> runFleet("part-1", "--until", until.toString(), "--partition", "1/2"));
+            cluster.killNode("node-1");
+            runFleet("part-2", "--until", until.toString(), "--partition", "2/2");
+            part.get();
+            assertThat(runFleet("whole", "--until", until.toString()).lines())
+                    .anyMatch(line -> line.startsWith(rowCount + " commands decided"));
+        }
+        runCommand(
+                "merge",
+                directory.resolve("part-1"),
+                directory.resolve("part-2"),
+                "--output-directory",
+                directory.resolve("merged"));
+        runCommand(
+                "replay",
+                "--data-directory",
+                directory.resolve("cluster"),
+                "--output-directory",
+                directory.resolve("replayed"));
+
+        for (String outputName : List.of("first", "merged", "whole")) {
+            assertSettlementCoversFills(outputName);
+            List<String> fills = readRows(outputName + "/fills.csv");
+            assertThat(fills.stream().distinct().filter(Set.copyOf(readRows("replayed/fills.csv"))::contains))
+                    .hasSameSizeAs(fills);
+        }
+    }
+
+    @Test
+    void liveFleetTradesAndReactsToTriggers() throws Exception {
+        try (LocalCluster cluster = startCluster(1);
+                GridClient client = GridClient.create(cluster.getClusterFile());
+                LiveFleet fleet = LiveFleet.start(cluster.getClusterFile(), scenario, LiveFleetOptions.DEFAULTS)) {
+            long priceSum = sumEnergyPrices(client);
+            fleet.triggerWindDrop();
+            waitUntil(() -> sumEnergyPrices(client) > 1.2 * priceSum);
+
+            // Without a herd, fewer than 500 of the 800 devices plan before the test's timeout.
+            fleet.triggerHerd();
+            waitUntil(() -> fleet.getFigures().commandCount() >= 500);
+
+            assertThat(fleet.getFigures().boughtWh()).isPositive();
+            assertThat(fleet.getFigures().refusalCount()).isZero();
+            assertThat(fleet.getViolations().listExamples()).isEmpty();
+        }
+    }
+
+    private static long sumEnergyPrices(GridClient client) {
+        return client.getQueries().getQuote("g1").join().slots().stream()
+                .mapToLong(Quote.SlotPrice::energyPrice)
+                .sum();
+    }
+}
