@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 MODULE_DIRECTORY = Path(__file__).resolve().parents[3]
 NODE_COUNT = 3
+COMMIT_TIMEOUT_SECONDS = 60
 
 
 class Commit(NamedTuple):
@@ -46,8 +47,8 @@ class Cluster:
         rows = [Path(f"/proc/{process.pid}/stat").read_text().split() for process in self.processes[:NODE_COUNT]]
         return sum(int(row[13]) + int(row[14]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
-    def read_commits(self, start_seconds: float) -> list[Commit]:
-        rows = [line.split() for path in self.directory.glob("*.out") for line in path.read_text().split("\n")[:-1]]
+    def read_commits(self, start_seconds: float, pattern: str = "*.out") -> list[Commit]:
+        rows = [line.split() for path in self.directory.glob(pattern) for line in path.read_text().split("\n")[:-1]]
         commits = [Commit(row[0], int(row[1]), int(row[2]) / 1e3, int(row[3]) / 1e6) for row in rows]
         return [commit for commit in commits if commit.epoch_seconds >= start_seconds]
 
@@ -81,15 +82,25 @@ def measure_steady_state(cluster: Cluster) -> None:
 
 def measure_failover(cluster: Cluster, index: int) -> float:
     """Returns the seconds from SIGKILL of a node to the first commit of its group in a later term."""
+    old_terms = [wait_for_commit(cluster, node, 0, time.time(), f"{node}.out").term for node in range(NODE_COUNT)]
     kill_seconds = time.time()
     cluster.processes[index].kill()
     cluster.processes[index].wait()
-    time.sleep(4)
-    commits = [commit for commit in cluster.read_commits(0) if commit.group_id == f"group{index}"]
-    old_term = max(commit.term for commit in commits if commit.epoch_seconds < kill_seconds)
+    commit = wait_for_commit(cluster, index, old_terms[index], kill_seconds, "*.out")
     cluster.processes[index] = cluster.start_node(index)
     time.sleep(10)
-    return min(commit.epoch_seconds for commit in commits if commit.term > old_term) - kill_seconds
+    return commit.epoch_seconds - kill_seconds
+
+
+def wait_for_commit(cluster: Cluster, group_index: int, after_term: int, start_seconds: float, pattern: str) -> Commit:
+    """Returns the group's first commit after a term and a time, among the output files that match the pattern."""
+    while time.time() - start_seconds < COMMIT_TIMEOUT_SECONDS:
+        for commit in sorted(cluster.read_commits(start_seconds, pattern)):
+            if commit.group_id == f"group{group_index}" and commit.term > after_term:
+                return commit
+        time.sleep(0.5)
+    logs = "\n".join(f"{path.name}: {path.read_text()[-3000:]}" for path in cluster.directory.glob("*.err"))
+    raise TimeoutError(f"group {group_index} did not commit within {COMMIT_TIMEOUT_SECONDS} s\n{logs}")
 
 
 def build_classpath() -> str:
