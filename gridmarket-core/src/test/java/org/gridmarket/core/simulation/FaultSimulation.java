@@ -1,5 +1,6 @@
 package org.gridmarket.core.simulation;
 
+import java.util.Set;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
@@ -24,8 +25,8 @@ final class FaultSimulation {
         return grid;
     }
 
-    /** Throws an {@link AssertionError} at the first violation of an {@link Invariant}. */
-    void runSteps() {
+    /** Returns the limitations that the run ended in, or throws at the first violation of an {@link Invariant}. */
+    Set<KnownLimitation> runSteps() {
         grid.getNetwork().setPolicy(faults);
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();
@@ -33,9 +34,10 @@ final class FaultSimulation {
         }
         faults.healFaults();
         ProgressChecker progress = new ProgressChecker(grid);
-        progress.awaitProgress();
+        Set<KnownLimitation> limitations = progress.awaitProgress();
         progress.checkCutOffFeeders();
         grid.finishAudit();
+        return limitations;
     }
 
     private void runStep() {

@@ -4,6 +4,8 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
@@ -32,19 +34,30 @@ final class ProgressChecker {
 
     private static final long MIN_WINDOW_MILLIS = 38_000;
 
+    /** With less headroom in both directions together, alternating curtailments of 20 kW outlast the timeout. */
+    private static final long DEADLOCK_HEADROOM_WATTS = 500;
+
+    private static final long MIN_DEADBAND_WATTS = 200;
+
+    private final Set<KnownLimitation> limitations = new TreeSet<>();
     private final TestGrid grid;
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
     }
 
-    /** Ticks until all liveness invariants hold at once, and throws the last violation after the timeout. */
-    void awaitProgress() {
+    /**
+     * Ticks until all liveness invariants hold at once. After the timeout, it returns the known limitations that explain
+     * all remaining violations, or throws a violation that none explains.
+     */
+    Set<KnownLimitation> awaitProgress() {
         for (int seconds = 1; ; seconds++) {
             grid.runTicks(1000 / MarketShard.TICK_MILLIS);
             try {
                 checkProgress();
-                return;
+                if (limitations.isEmpty() || seconds == TIMEOUT_SECONDS) {
+                    return limitations;
+                }
             } catch (AssertionError violation) {
                 if (seconds == TIMEOUT_SECONDS) {
                     throw violation;
@@ -54,12 +67,13 @@ final class ProgressChecker {
     }
 
     private void checkProgress() {
+        limitations.clear();
         for (String marketId : grid.listMarketIds()) {
             ChangeStatus status = grid.getChangeStatus(marketId);
             Invariant.CHANGES_BECOME_EFFECTIVE.check(
-                    !status.isPending()
-                            && status.excessWatts() == 0
-                            && status.unreachableChildIds().isEmpty(),
+                    status.unreachableChildIds().isEmpty()
+                            && ((!status.isPending() && status.excessWatts() == 0)
+                                    || recordLimitation(KnownLimitation.CURTAILMENT_DEADLOCK, hasDeadlockedSlot())),
                     () -> "'" + marketId + "' has " + status);
         }
         for (String deviceId : grid.listDeviceIds()) {
@@ -68,11 +82,8 @@ final class ProgressChecker {
                 if (order.status() == OrderStatus.CANCELLED) {
                     checkPendingRelease(device.device(), order);
                 } else if (order.status() != OrderStatus.FILLED && !device.removed()) {
-                    long gateMillis = grid.getQueries(RandomWorkload.ROOT_ID)
-                                    .getParameters()
-                                    .get(Parameter.GATE_SECONDS)
-                            * 1000L;
-                    IntStream.rangeClosed(0, toSlot(grid.getMarketMillis() + gateMillis))
+
+                    IntStream.rangeClosed(0, findLastGatedSlot())
                             .forEach(slot -> checkQueuedOrder(device, order, slot));
                 }
             }
@@ -81,12 +92,12 @@ final class ProgressChecker {
 
     private void checkPendingRelease(Device device, DeviceDetail.Order order) {
         for (DeviceDetail.Fill fill : order.schedule()) {
-            long headroomWatts = computePathHeadroomWatts(
-                    device.feederId(),
-                    toSlot(fill.startMillis()),
-                    order.terms().side().getDirection().getOpposite());
+            int slot = toSlot(fill.startMillis());
+            Direction direction = order.terms().side().getDirection().getOpposite();
+            long headroomWatts = computePathHeadroomWatts(device.feederId(), slot, direction);
             Invariant.UNUSED_OBLIGATIONS_LIFTED.check(
-                    fill.endMillis() <= grid.getMarketMillis() + 1000 || headroomWatts < MIN_USABLE_WATTS,
+                    fill.endMillis() <= grid.getMarketMillis() + 1000
+                            || headroomWatts < MIN_USABLE_WATTS + sumDeadbandWatts(slot, direction),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
     }
@@ -97,9 +108,73 @@ final class ProgressChecker {
         Invariant.NO_IDLE_HEADROOM.check(
                 headroomWatts < MIN_USABLE_WATTS
                         || !canUsePower(device, order, slot)
-                        || !acceptsEnergyPrice(device.device(), order.terms(), slot),
+                        || !acceptsEnergyPrice(device.device(), order.terms(), slot)
+                        || recordLimitation(KnownLimitation.FILL_ACROSS_WINDOW_EDGE, hasFillOutsideWindow(order, slot)),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
+    }
+
+    private boolean recordLimitation(KnownLimitation limitation, boolean applies) {
+        if (applies) {
+            limitations.add(limitation);
+        }
+        return applies;
+    }
+
+    private boolean hasFillOutsideWindow(DeviceDetail.Order order, int slot) {
+        return order.schedule().stream()
+                .filter(fill -> toSlot(fill.startMillis()) == slot)
+                .anyMatch(fill -> fill.startMillis() < order.terms().earliestStartMillis()
+                        || fill.endMillis() > order.terms().deadlineMillis());
+    }
+
+    private boolean hasDeadlockedSlot() {
+        List<String> marketIds = grid.listMarketIds();
+        return IntStream.range(0, grid.getMarket(RandomWorkload.ROOT_ID).slots().size())
+                .anyMatch(slot -> marketIds.stream().anyMatch(id -> hasExcess(id, slot))
+                        && marketIds.stream().anyMatch(id -> isFullInBothDirections(id, slot)));
+    }
+
+    private boolean hasExcess(String marketId, int slot) {
+        return Direction.BOTH.stream().anyMatch(direction -> computeSafeHeadroomWatts(marketId, slot, direction) < 0);
+    }
+
+    private boolean isFullInBothDirections(String marketId, int slot) {
+        return grid.getMarket(marketId).childIds().size() > 1
+                && Direction.BOTH.stream()
+                                .mapToLong(direction -> grid.getNode(marketId).listPath().stream()
+                                        .mapToLong(node ->
+                                                Math.max(0, computeSafeHeadroomWatts(node.getId(), slot, direction)))
+                                        .min()
+                                        .orElseThrow())
+                                .sum()
+                        < DEADLOCK_HEADROOM_WATTS;
+    }
+
+    private long computeSafeHeadroomWatts(String marketId, int slot, Direction direction) {
+        return Math.max(0, getSlot(marketId, slot).getFlow(direction).capacityWatts())
+                - sumPositionWatts(marketId, slot, direction);
+    }
+
+    /** Returns the headroom that the markets' deadbands may leave unassigned. From the gate on there is none. */
+    private long sumDeadbandWatts(int slot, Direction direction) {
+        return slot <= findLastGatedSlot()
+                ? 0
+                : grid.listMarketIds().stream()
+                        .filter(id -> !id.equals(RandomWorkload.ROOT_ID))
+                        .mapToLong(id ->
+                                Math.abs(getSlot(id, slot).getFlow(direction).targetWatts()))
+                        .map(watts ->
+                                Math.max(MIN_DEADBAND_WATTS, watts * getParameter(Parameter.DEADBAND_PERMILLE) / 1000))
+                        .sum();
+    }
+
+    private int findLastGatedSlot() {
+        return toSlot(grid.getMarketMillis() + getParameter(Parameter.GATE_SECONDS) * 1000L);
+    }
+
+    private int getParameter(Parameter parameter) {
+        return grid.getQueries(RandomWorkload.ROOT_ID).getParameters().get(parameter);
     }
 
     private boolean canUsePower(DeviceDetail device, DeviceDetail.Order order, int slot) {
@@ -143,9 +218,19 @@ final class ProgressChecker {
             MarketDetail.Flow flow = getSlot(node.getId(), slot).getFlow(direction);
             long capacityWatts =
                     node.getId().equals(RandomWorkload.ROOT_ID) ? flow.targetWatts() : flow.capacityWatts();
-            headroomWatts = Math.min(headroomWatts, capacityWatts - flow.positionWatts());
+            headroomWatts = Math.min(headroomWatts, capacityWatts - sumPositionWatts(node.getId(), slot, direction));
         }
         return headroomWatts;
+    }
+
+    /** Sums the feeders' own figures, because a parent knows only what they last reported. */
+    private long sumPositionWatts(String marketId, int slot, Direction direction) {
+        List<String> childIds = grid.getMarket(marketId).childIds();
+        return childIds.isEmpty()
+                ? getSlot(marketId, slot).getFlow(direction).positionWatts()
+                : childIds.stream()
+                        .mapToLong(id -> sumPositionWatts(id, slot, direction))
+                        .sum();
     }
 
     /** Cuts all shards off from each other, and checks that a new device can still buy each feeder's unsold allowance. */

@@ -60,7 +60,11 @@ public final class RandomWorkload {
         return builder.set(Parameter.SLOT_MINUTES, slotMinutes)
                 .set(Parameter.HORIZON_HOURS, slotMinutes == 30 ? 2 : 1)
                 .set(Parameter.GATE_SECONDS, random.chooseInt(0, 120, 120, 900))
-                .set(Parameter.DEADBAND_PERMILLE, random.chooseInt(0, 30, 200))
+                .set(
+                        Parameter.DEADBAND_PERMILLE,
+                        random.drawChance(60)
+                                ? Parameter.DEADBAND_PERMILLE.getDefaultValue()
+                                : random.chooseInt(0, 200))
                 .set(Parameter.CURVE_INTERVAL_MILLIS, random.chooseInt(0, 500))
                 .set(Parameter.CURTAILMENT_DELAY_MILLIS, random.chooseInt(0, 750))
                 .setSuppliedHours(5);
