@@ -1,5 +1,6 @@
 package org.gridmarket.server.http;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
@@ -37,11 +39,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final SocketChannel channel;
     private final Dispatcher dispatcher;
-    private final RequestBuffer requestBuffer;
+    private final MemoryReservation memory;
+    private final int maxBodyBytes;
     private final Duration idleTimeout;
     private final @Nullable HttpException refusal;
 
     private @Nullable HttpRequest head;
+    private ByteArrayOutputStream requestBody = new ByteArrayOutputStream();
     private @Nullable Future<?> closeTimer;
     private boolean discardingInput;
 
@@ -49,13 +53,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     Connection(
             SocketChannel channel,
             Dispatcher dispatcher,
-            RequestBuffer requestBuffer,
-            Duration idleTimeout,
+            MemoryReservation memory,
+            HttpLimits limits,
             @Nullable HttpException refusal) {
         this.channel = channel;
         this.dispatcher = dispatcher;
-        this.requestBuffer = requestBuffer;
-        this.idleTimeout = refusal == null ? idleTimeout : LINGER_TIMEOUT;
+        this.memory = memory;
+        this.maxBodyBytes = limits.maxBodyBytes();
+        this.idleTimeout = refusal == null ? limits.idleTimeout() : LINGER_TIMEOUT;
         this.refusal = refusal;
     }
 
@@ -68,7 +73,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     public void channelInactive(ChannelHandlerContext context) {
         discardingInput = true;
         cancelClose();
-        requestBuffer.release();
+        memory.resize(0);
     }
 
     @Override
@@ -85,7 +90,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             receive(message);
         } catch (HttpException exception) {
             discardingInput = true;
-            requestBuffer.release();
+            requestBody = new ByteArrayOutputStream();
             send(exception.toResponse(), false, () -> scheduleClose(LINGER_TIMEOUT));
         }
     }
@@ -100,34 +105,54 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (message instanceof HttpRequest request) {
             head = request;
-            requestBuffer.checkSize(HttpUtil.getContentLength(request, 0L));
+            checkBodySize(HttpUtil.getContentLength(request, 0L));
             if (HttpUtil.is100ContinueExpected(request)) {
                 channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             }
         }
         if (message instanceof HttpContent content) {
-            requestBuffer.append(content.content());
+            appendContent(content);
         }
         if (message instanceof LastHttpContent) {
             dispatch(Objects.requireNonNull(head));
         }
     }
 
+    private void appendContent(HttpContent content) {
+        int bodyBytes = requestBody.size() + content.content().readableBytes();
+        checkBodySize(bodyBytes);
+        memory.resize(bodyBytes);
+        requestBody.writeBytes(ByteBufUtil.getBytes(content.content()));
+    }
+
+    private void checkBodySize(long bodyBytes) {
+        if (bodyBytes > maxBodyBytes) {
+            String message = "body exceeds the limit of " + maxBodyBytes + " bytes";
+            throw new HttpException(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "body_too_large", message);
+        }
+    }
+
     private void dispatch(HttpRequest request) {
+        byte[] body = requestBody.toByteArray();
+        requestBody = new ByteArrayOutputStream();
         channel.config().setAutoRead(false);
         cancelClose();
         dispatcher
-                .dispatch(channel.remoteAddress().getAddress(), request, requestBuffer.takeBody())
+                .dispatch(channel.remoteAddress().getAddress(), request, body)
                 .thenAcceptAsync(response -> respond(request, response), channel.eventLoop())
                 .exceptionally(this::abort);
     }
 
     private void respond(HttpRequest request, Response response) {
-        requestBuffer.release();
         boolean keepAlive = request.protocolVersion().isKeepAliveDefault()
                 && HttpUtil.isKeepAlive(request)
                 && response.body() instanceof Response.FixedBody;
-        send(response, keepAlive, keepAlive ? this::awaitRequest : channel::close);
+        Runnable onSent = keepAlive ? this::awaitRequest : channel::close;
+        try {
+            send(response, keepAlive, onSent);
+        } catch (HttpException budgetExhausted) {
+            send(budgetExhausted.toResponse(), keepAlive, onSent);
+        }
     }
 
     private void awaitRequest() {
@@ -177,8 +202,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (!channel.isActive()) {
             return;
         }
+        memory.resize(message instanceof HttpContent content ? content.content().readableBytes() : 0);
         scheduleClose(idleTimeout);
         channel.writeAndFlush(message).addListener(result -> {
+            memory.resize(0);
             cancelClose();
             if (result.isSuccess()) {
                 onWritten.run();

@@ -26,7 +26,7 @@ public final class HttpServer implements AutoCloseable {
     private final @Nullable SslContext sslContext;
     private final HttpLimits limits;
     private final Dispatcher dispatcher;
-    private final Semaphore bodyBudgetBytes;
+    private final Semaphore memoryBudgetBytes;
     private final ChannelGroup connections;
     private final Channel listener;
 
@@ -40,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
         this.sslContext = sslContext;
         this.limits = limits;
         this.dispatcher = new Dispatcher(router, limits);
-        this.bodyBudgetBytes = new Semaphore(limits.maxBufferedBytes());
+        this.memoryBudgetBytes = new Semaphore(limits.maxBufferedBytes());
         this.connections = new DefaultChannelGroup(eventLoopGroup.next(), true);
         this.listener = bind(eventLoopGroup, address);
     }
@@ -111,10 +111,11 @@ public final class HttpServer implements AutoCloseable {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        RequestBuffer requestBuffer = new RequestBuffer(limits.maxBodyBytes(), bodyBudgetBytes);
+
         channel.pipeline()
                 .addLast(new HttpServerCodec())
                 .addLast(new FlowControlHandler())
-                .addLast(new Connection(channel, dispatcher, requestBuffer, limits.idleTimeout(), refusal));
+                .addLast(
+                        new Connection(channel, dispatcher, new MemoryReservation(memoryBudgetBytes), limits, refusal));
     }
 }

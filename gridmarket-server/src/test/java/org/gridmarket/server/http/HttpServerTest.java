@@ -120,6 +120,21 @@ class HttpServerTest {
     }
 
     @Test
+    void boundsTotalSizeOfUnreadResponses() throws IOException {
+        byte[] content = new byte[32 << 20];
+        router.add(GET, "/large", request -> completedFuture(Response.bytes("text/plain", content)));
+        startServer(new HttpLimits(10, content.length, 10, 100, LONG_TIMEOUT, LONG_TIMEOUT));
+        String request = "GET /large HTTP/1.1\r\n" + CLOSE;
+        try (Socket slowReader = send(request)) {
+            assertThat(slowReader.getInputStream().read()).isEqualTo('H');
+            assertThat(readStatus(request)).isEqualTo(503);
+            assertThat(get("/items/small")).startsWith("HTTP/1.1 200");
+            assertThat(readToEnd(slowReader).length()).isGreaterThan(content.length);
+        }
+        assertThat(readStatus(request)).isEqualTo(200);
+    }
+
+    @Test
     void refusesConnectionsBeyondLimit() throws IOException {
         startServer(new HttpLimits(10, 10, 1, 100, LONG_TIMEOUT, LONG_TIMEOUT));
         try (Socket socket = send("GET /items/1 HTTP/1.1\r\n\r\n")) {
