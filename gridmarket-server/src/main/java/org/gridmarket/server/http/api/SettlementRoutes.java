@@ -19,7 +19,7 @@ import org.gridmarket.server.http.Response;
 
 /** Exports settlement. A day of a national network has 450,000 rows, so the response is streamed window by window. */
 final class SettlementRoutes {
-    private static final long WINDOW_MILLIS = Duration.ofHours(2).toMillis();
+    private static final int MAX_WINDOW_ROWS = 20_000;
     private static final Duration MAX_PERIOD = Duration.ofDays(400);
     private static final String CSV_HEADER =
             "slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp\n";
@@ -38,28 +38,32 @@ final class SettlementRoutes {
         Queries queries = client.getQueries();
         // The first read checks the token and the shards while a failure can still set the status code.
         return queries.getSettlement(fromMillis, fromMillis + 1)
-                .thenCompose(checked -> getHorizonEndMillis(queries))
-                .thenApply(horizonEndMillis -> {
-                    long toMillis = Math.min(period.toMillis(), horizonEndMillis);
+                .thenCompose(checked -> planExport(queries))
+                .thenApply(plan -> {
+                    long toMillis = Math.max(fromMillis + 1, Math.min(period.toMillis(), plan.horizonEndMillis()));
                     if (toMillis - fromMillis > MAX_PERIOD.toMillis()) {
                         throw from.reject("expected at most " + MAX_PERIOD.toDays() + " days before "
                                 + Instant.ofEpochMilli(toMillis));
                     }
                     return Response.stream(
                             isCsv ? Csv.CONTENT_TYPE : "application/json",
-                            new Export(queries, fromMillis, toMillis, isCsv));
+                            new Export(queries, new Period(fromMillis, toMillis), plan.windowMillis(), isCsv));
                 });
     }
 
-    private static CompletableFuture<Long> getHorizonEndMillis(Queries queries) {
-        return queries.getClock()
-                .thenCombine(
-                        queries.getParameters(),
-                        (clock, parameters) -> clock.getMarketMillis()
-                                + Duration.ofHours(parameters.get(Parameter.HORIZON_HOURS))
-                                        .toMillis()
-                                + WINDOW_MILLIS);
+    private static CompletableFuture<Plan> planExport(Queries queries) {
+        return queries.getParameters()
+                .thenCompose(parameters -> queries.getRoutingTable().thenCombine(queries.getClock(), (table, clock) -> {
+                    long windowSlotCount = Math.max(
+                            1, MAX_WINDOW_ROWS / Math.max(1, table.markets().size()));
+                    long horizonMillis = Duration.ofHours(parameters.get(Parameter.HORIZON_HOURS))
+                            .toMillis();
+                    long slotMillis = parameters.getSlotMillis();
+                    return new Plan(windowSlotCount * slotMillis, clock.getMarketMillis() + horizonMillis + slotMillis);
+                }));
     }
+
+    private record Plan(long windowMillis, long horizonEndMillis) {}
 
     private record Row(
             Instant slotStart,
@@ -82,19 +86,19 @@ final class SettlementRoutes {
 
     private static final class Export implements Response.StreamedBody {
         private final Queries queries;
-        private final long fromMillis;
-        private final long toMillis;
+        private final Period period;
+        private final long windowMillis;
         private final boolean isCsv;
         private long nextMillis;
         private long rowCount;
         private boolean finished;
 
-        Export(Queries queries, long fromMillis, long toMillis, boolean isCsv) {
+        Export(Queries queries, Period period, long windowMillis, boolean isCsv) {
             this.queries = queries;
-            this.fromMillis = fromMillis;
-            this.toMillis = Math.max(toMillis, fromMillis + 1);
+            this.period = period;
+            this.windowMillis = windowMillis;
             this.isCsv = isCsv;
-            this.nextMillis = fromMillis;
+            this.nextMillis = period.fromMillis();
         }
 
         @Override
@@ -102,21 +106,21 @@ final class SettlementRoutes {
             if (finished) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
-            return queries.getSettlement(nextMillis, Math.min(nextMillis + WINDOW_MILLIS, toMillis))
+            return queries.getSettlement(nextMillis, Math.min(nextMillis + windowMillis, period.toMillis()))
                     .thenApplyAsync(settlement -> Optional.of(consumeWindow(settlement.rows())), worker);
         }
 
         private String consumeWindow(List<SettlementRow> rows) {
             StringBuilder text = new StringBuilder();
-            if (nextMillis == fromMillis) {
+            if (nextMillis == period.fromMillis()) {
                 text.append(isCsv ? CSV_HEADER : "{\"rows\":[");
             }
             for (SettlementRow row : rows) {
                 text.append(isCsv ? Row.of(row).formatCsv() : (rowCount == 0 ? "" : ",") + Json.encode(Row.of(row)));
                 rowCount++;
             }
-            nextMillis += WINDOW_MILLIS;
-            finished = nextMillis >= toMillis;
+            nextMillis += windowMillis;
+            finished = nextMillis >= period.toMillis();
             return text.append(finished && !isCsv ? "]}" : "").toString();
         }
     }
