@@ -1,0 +1,139 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the operator commands and the Python example against a three-node cluster with TLS. */
+@Timeout(120)
+class OperatorCommandsTest {
+    private static final Path EXAMPLES_DIRECTORY =
+            Path.of(System.getProperty("gridmarket.projectDirectory"), "examples");
+
+    private static LocalCluster cluster;
+    private static Path clusterPath;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        LocalClusterOptions options = LocalClusterOptions.create(directory)
+                .withClock(new ClockDefinition(
+                        true, Instant.parse("2030-01-15T17:00:00Z").toEpochMilli(), 1))
+                .withTls(true)
+                .withMode(LocalClusterOptions.Mode.IN_PROCESS);
+        cluster = LocalCluster.start(options, Scenario.open(EXAMPLES_DIRECTORY.resolve("small-network")));
+        clusterPath = directory.resolve(ClusterFile.FILE_NAME);
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void tradesAndExports() throws InterruptedException {
+        assertThat(runCommand(0, "quote north-1")).containsPattern("2030-01-15T17:30:00Z +132.00");
+        assertThat(runCommand(0, "order place ev-1 a/b --energy-kwh 30 --deadline 7:00"))
+                .containsPattern("type +accepted");
+        runCommand(0, "order amend ev-1 a/b --energy-kwh 20");
+        while (!runCommand(0, "device show ev-1").contains("filled  buy")) {
+            Thread.sleep(50);
+        }
+        assertThat(runCommand(0, "explain ev-1 a/b")).containsPattern("order.deadline +2030-01-16T07:00:00Z");
+        assertThat(runCommand(0, "statement home-1")).containsPattern("home-1,ev-1,a/b,.*,20.000,");
+        assertThat(runCommand(0, "settlement --from 2030-01-15"))
+                .startsWith("slot_start,node_id")
+                .contains(",north-1,");
+        assertThat(runCommand(0, "order cancel ev-1 a/b --json")).contains("\"status\":\"cancelled\"");
+    }
+
+    @Test
+    void operatesNetwork() {
+        runCommand(0, "add-feeder south-2 --parent south --import-kw 50 --export-kw 50 --base-load 18:00=5");
+        runCommand(0, "device enrol pump --feeder south-2 --home home-3 --kind heat_pump --max-import-kw 3");
+        runCommand(0, "device remove pump");
+        assertThat(runCommand(0, "device show pump")).containsPattern("removed +true");
+        assertThat(runCommand(
+                        0, "limit south-2 --import-kw 20 --export-kw 20 --start 18:00 --end 20:00 --wait-seconds 60"))
+                .containsPattern("status +effective");
+        runCommand(0, "margin south-2 2 --wait-seconds 60");
+        runCommand(0, "base-load south-2 18:00=10 18:30=-4 --wait-seconds 60");
+        assertThat(runCommand(0, "markets south-2")).containsPattern("south-2 +feeder .* 50.0 +effective");
+        runCommand(0, "supply gsp 07:00 100@-5 300@80");
+        assertThat(runCommand(0, "parameters max_orders_per_device=9")).containsPattern("max_orders_per_device +9");
+    }
+
+    @Test
+    void managesTokens() {
+        String token = runCommand(0, "token create viewer --role read_only")
+                .replaceFirst("token", "")
+                .strip();
+        assertThat(runCommand(0, "token list")).containsPattern("viewer +read_only");
+        assertThat(runCommand(2, "margin gsp 1 --token=" + token)).contains("not an operator token");
+        runCommand(0, "token revoke viewer");
+        assertThat(runCommand(0, "token list")).doesNotContain("viewer");
+    }
+
+    @Test
+    void distinguishesRefusalFromBadInput() {
+        assertThat(runCommand(1, "order cancel battery-1 absent")).contains("unknown_order");
+        assertThat(runCommand(2, "order place battery-1 o1 --energy-kwh many --deadline 07:00"))
+                .contains("energyKwh 'many'");
+        assertThat(runCommand(2, "order place battery-1 o1 --energy-kwh 1 --deadline 25:00"))
+                .contains("25:00");
+        assertThat(runCommand(2, "quote absent")).contains("absent");
+    }
+
+    @Test
+    void pythonExampleBuysEnergy() throws Exception {
+        Process process;
+        try {
+            process = new ProcessBuilder(
+                            "python3",
+                            EXAMPLES_DIRECTORY.resolve("charge_ev.py").toString(),
+                            clusterPath.toString(),
+                            "ev-2")
+                    .redirectErrorStream(true)
+                    .start();
+        } catch (IOException exception) {
+            process = abort("python3 is not installed");
+        }
+        try {
+            int exitCode = process.waitFor();
+            assertThat(process.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("filled: 30.0 kWh");
+            assertThat(exitCode).isZero();
+        } finally {
+            process.destroy();
+        }
+    }
+
+    private static String runCommand(int expectedExitCode, String arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output);
+        int exitCode = Main.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of("--cluster=" + clusterPath))
+                        .toArray(String[]::new));
+        assertThat(exitCode).as("%s: %s", arguments, output).isEqualTo(expectedExitCode);
+        return output.toString();
+    }
+}

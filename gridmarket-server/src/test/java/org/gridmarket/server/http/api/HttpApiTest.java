@@ -1,0 +1,490 @@
+package org.gridmarket.server.http.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.Explanation;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.http.Json;
+import org.gridmarket.server.http.Router;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drives the HTTP API of one three-node cluster. Each test trades with its own devices. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class HttpApiTest {
+    private static final String START = "2030-01-15T17:00:00Z";
+    private static final String TERMS = "'deadline': '2030-01-16T07:00:00Z', 'maxPowerKw': 7, 'serviceLevel': 'silver'";
+
+    private static LocalCluster cluster;
+    private static ApiCaller api;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        Scenario scenario =
+                Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network"));
+        cluster = InProcessCluster.start(
+                directory,
+                3,
+                scenario,
+                new ClockDefinition(true, Instant.parse(START).toEpochMilli(), 1));
+        String nodeUrl = cluster.getClusterFile().nodes().get(0).httpUrl();
+        try (InputStream yaml = URI.create(nodeUrl + "/openapi.yaml").toURL().openStream()) {
+            ApiDescription description = new ApiDescription(new String(yaml.readAllBytes(), StandardCharsets.UTF_8));
+            api = new ApiCaller(nodeUrl, cluster.getClusterFile().operatorToken(), description);
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void placesAmendsAndCancelsOrder() throws InterruptedException {
+        String device = enrolDevice("lifecycle", "north-1");
+        assertThat(api.post(device + "/commands", formatPlace(1, "buy"))
+                        .get("type")
+                        .asText())
+                .isEqualTo("accepted");
+        waitUntilFilled(device);
+        assertThat(sumField(api.get(device + "/orders/o1/explanation").get("slots"), "bookedKw"))
+                .isEqualByComparingTo("60");
+
+        assertThat(api.post(device + "/commands", formatAmend(2))
+                        .get("filledKwh")
+                        .decimalValue())
+                .isEqualByComparingTo("10.5");
+        assertThat(api.post(device + "/commands", formatCancel(3)).get("status").asText())
+                .isEqualTo("cancelled");
+        assertThat(api.get(device).get("nextSequence").asInt()).isEqualTo(4);
+
+        JsonNode events = api.get(device + "/events").get("events");
+        assertThat(events.findValuesAsText("type"))
+                .containsOnlyOnce("accepted")
+                .containsSubsequence("accepted", "amended", "cancelled");
+        assertThat(sumField(events, "energyKwh")).isZero();
+        assertThat(api.get(device + "/events?after=1&limit=1").get("events")).containsExactly(events.get(1));
+        assertThat(api.get(device + "/events?after=" + Long.MAX_VALUE).get("events"))
+                .isEmpty();
+    }
+
+    @Test
+    void executesCommandOnceOnAnyNode() {
+        String commands = enrolDevice("repeat", "north-1") + "/commands";
+        JsonNode decision = api.post(commands, formatPlace(1, "buy"));
+        for (ClusterFile.Node node : cluster.getClusterFile().nodes()) {
+            assertThat(createCaller(node).post(commands, formatPlace(1, "buy"))).isEqualTo(decision);
+        }
+        assertThat(api.call(400, "POST", commands, formatCancel(1)).get("error").asText())
+                .isEqualTo("sequence_conflict");
+        assertThat(api.call(429, "POST", commands, formatCancel(3))
+                        .get("expectedSequence")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void amendmentWithoutSideKeepsSellSideAndCanBeRepeated() {
+        String commands = enrolDevice("seller", "north-1") + "/commands";
+        api.post(commands, formatPlace(1, "sell").replace("}", ", 'limitPricePerMwh': 90000}"));
+        JsonNode decision = api.post(commands, formatAmend(2));
+        assertThat(decision.get("type").asText()).isEqualTo("amended");
+        api.post(commands, formatCancel(3));
+        assertThat(api.post(commands, formatAmend(2))).isEqualTo(decision);
+    }
+
+    @Test
+    void refusesOrderAtExpiredQuote() throws InterruptedException {
+        String commands = enrolDevice("quoted", "north-1") + "/commands";
+        JsonNode quote = api.get("/v1/markets/north-1/quote");
+        assertThat(quote.at("/slots/0/energyPricePerMwh").decimalValue()).isEqualByComparingTo("136");
+        Thread.sleep(1100);
+        JsonNode decision = api.post(
+                commands, formatPlace(1, "buy").replace("}", ", 'quoteVersion': " + quote.get("version") + "}"));
+        assertThat(decision.get("status").asText()).isEqualTo("refused");
+        assertThat(decision.get("reason").asText()).isEqualTo("quote_expired");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            sequence         | 0                      | sequence '0' is invalid
+            sequence         | 1.5                    | expected an integer
+            action           | 'buy'                  | expected one of [place, amend, cancel]
+            orderId          | 7                      | expected a string
+            orderId          | 'a\\nb'                | unprintable
+            side             | null                   | expected one of [buy, sell]
+            energyKwh        | -1                     | energyKwh '-1' is invalid
+            energyKwh        | 1e999999999            | out of range
+            energyKwh        | 'NaN'                  | expected a number
+            maxPowerKw       | [7]                    | expected a number
+            deadline         | '2030-01-16T07:00:00'  | with an offset
+            earliestStart    | '9999-01-01T00:00:00Z' | outside the years
+            limitPricePerMwh | '1e-999999999'         | out of range
+            limitPrice       | 50                     | unknown field
+            """)
+    void namesInvalidField(String field, String value, String expectedMessage) {
+        String otherFields = formatPlace(1, "buy").replaceAll("'" + field + "': [^,]+, ", "");
+        JsonNode error = api.call(
+                400,
+                "POST",
+                "/v1/devices/ev-1/commands",
+                otherFields.replace("}", ", '" + field + "': " + value + "}"));
+        assertThat(error.get("field").asText()).isEqualTo(field);
+        assertThat(error.get("message").asText()).contains(expectedMessage);
+        assertThat(api.get("/v1/devices/ev-1").get("nextSequence").asInt()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{", "[]", "{} {}", "{'sequence': 1, 'sequence': 2}"})
+    void rejectsMalformedBody(String body) {
+        assertThat(api.call(400, "POST", "/v1/devices/ev-1/commands", body)
+                        .get("message")
+                        .asText())
+                .startsWith("body");
+    }
+
+    @Test
+    void rejectsDeepNesting() {
+        assertThat(api.call(400, "POST", "/v1/devices/ev-1/commands", "[".repeat(100_000))
+                        .get("message")
+                        .asText())
+                .contains("nesting depth");
+    }
+
+    @Test
+    void reportsUnknownIds() {
+        api.call(404, "POST", "/v1/devices/absent/commands", formatCancel(1));
+        api.call(404, "POST", "/v1/markets/absent/margin", "{'marginKw': 1}");
+        for (String path : List.of(
+                "devices/absent/events",
+                "devices/ev-1/orders/absent/explanation",
+                "markets/absent/quote",
+                "homes/absent/statement")) {
+            assertThat(api.call(404, "GET", "/v1/" + path, "").get("message").asText())
+                    .contains("absent");
+        }
+    }
+
+    @Test
+    void everyPrivateRouteRejectsUnknownToken() {
+        api.get("/v1/devices/ev-1");
+        ApiCaller caller = api.withToken("unknown");
+        caller.call(401, "POST", "/v1/devices/ev-1/commands", formatCancel(1));
+        caller.call(401, "POST", "/v1/devices/absent/commands", formatCancel(1));
+        caller.call(401, "POST", "/v1/markets/gsp/margin", "{'marginKw': 1}");
+        api.description().operationsByRoute.forEach((route, operation) -> {
+            if (!operation.has("security") && !operation.has("requestBody")) {
+                String[] parts = route.replace("{marketId}", "north-1")
+                        .replaceAll("\\{\\w+}", "ev-1")
+                        .split(" ", -1);
+                caller.call(401, parts[0], parts[1] + "?from=" + START, "");
+            }
+        });
+    }
+
+    @Test
+    void aggregatorReachesOnlyItsDevicesUntilRevoked() {
+        String device = enrolDevice("acme-1", "north-1");
+        ApiCaller caller = createTokenCaller("{'name': 'acme', 'role': 'aggregator', 'deviceIdPrefixes': ['acme-']}");
+        assertThat(api.get("/v1/tokens").findValuesAsText("name")).contains("acme");
+        caller.post(device + "/commands", formatPlace(1, "buy"));
+        for (String otherDevice : List.of("/v1/devices/ev-1", "/v1/devices/battery-1", "/v1/devices/absent")) {
+            caller.call(403, "POST", otherDevice + "/commands", formatCancel(1));
+            caller.call(403, "GET", otherDevice + "/events", "");
+        }
+        caller.call(403, "GET", "/v1/settlement?from=" + START, "");
+        caller.call(403, "POST", "/v1/markets/gsp/margin", "{'marginKw': 1}");
+        assertThat(caller.getStatus("/v1/homes/home-1/statement")).isIn(403, 404);
+
+        try (Stream<String> lines = caller.openEventStream(device + "/events", 0)) {
+            api.call(200, "DELETE", "/v1/tokens/acme", "");
+            assertThatThrownBy(lines::toList).isInstanceOf(UncheckedIOException.class);
+        }
+        caller.call(401, "GET", device, "");
+    }
+
+    @Test
+    void readOnlyTokenChangesNothing() {
+        ApiCaller caller = createTokenCaller("{'name': 'viewer', 'role': 'read_only'}");
+        caller.get("/v1/devices/ev-1");
+        caller.call(403, "POST", "/v1/devices/ev-1/commands", formatCancel(1));
+        caller.call(403, "DELETE", "/v1/devices/ev-1", "");
+        caller.call(403, "POST", "/v1/tokens", "{'name': 'other', 'role': 'operator'}");
+    }
+
+    @Test
+    void streamsEventsAfterLastEventId() {
+        String device = enrolDevice("streamed", "north-1");
+        api.post(device + "/commands", formatCancel(1));
+        JsonNode storedEvent = api.post(device + "/commands", formatCancel(2));
+        try (Stream<String> stream = api.openEventStream(device + "/events?after=0", 1)) {
+            Iterator<String> lines = stream.iterator();
+            assertThat(List.of(lines.next(), lines.next()))
+                    .containsExactly("id: 2", "data: " + Json.encode(storedEvent));
+            JsonNode liveEvent = api.post(device + "/commands", formatCancel(3));
+            assertThat(List.of(lines.next(), lines.next())).containsExactly("id: 3", "data: " + Json.encode(liveEvent));
+        }
+    }
+
+    @Test
+    void deratingOfNewFeederAppearsInStatementAndSettlement() throws InterruptedException {
+        api.post(
+                "/v1/markets",
+                "{'marketId': 'south-2', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50}");
+        String device = enrolDevice("=SUM(1,2)", "south-2");
+        String home = device.replace("devices", "homes");
+        api.post(device + "/commands", formatPlace(1, "buy"));
+        waitUntilFilled(device);
+        api.post("/v1/markets/south-2/limits", "{'importLimitKw': 1, 'exportLimitKw': 50}");
+        waitUntil(() ->
+                api.get("/v1/markets/south-2/change").get("status").asText().equals("effective"));
+        api.call(200, "DELETE", device, "");
+
+        JsonNode detail = api.get(home + "/devices").at("/devices/0");
+        assertThat(detail.get("removed").asBoolean()).isTrue();
+        assertThat(detail.findValues("powerKw")).isNotEmpty().allMatch(power -> power.asDouble() <= 1);
+        JsonNode statement = api.get(home + "/statement");
+        assertThat(statement.get("energyKwh")).isEqualTo(detail.at("/orders/0/filledKwh"));
+        assertThat(statement.at("/lines/0/curtailedKwh").decimalValue()).isPositive();
+        assertThat(api.get(home + "/statement?to=" + START).get("lines")).isEmpty();
+        assertThat(api.getText(home + "/statement", "text/csv")).hasLineCount(2).contains("\n\"'=SUM(1,2)\",");
+
+        // With six markets a window has 3,333 slots, so the second window ends in the middle of the night's fills.
+        Instant from = Instant.parse("2030-01-16T02:00:00Z").minus(Duration.ofHours(3333));
+        JsonNode rows = api.get("/v1/settlement?from=" + from).get("rows");
+        assertThat(sumField(rows, "chargedGbp"))
+                .isEqualByComparingTo(sumField(rows, "paidToDevicesGbp")
+                        .add(sumField(rows, "paidToSupplyGbp"))
+                        .add(sumField(rows, "congestionRentGbp")));
+        BigDecimal feederCharges = api.getText("/v1/settlement?from=" + from, "text/csv")
+                .lines()
+                .filter(line -> line.contains(",south-2,"))
+                .map(line -> new BigDecimal(line.split(",", -1)[2]))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        assertThat(feederCharges)
+                .isPositive()
+                .isEqualByComparingTo(statement.get("amountGbp").decimalValue());
+    }
+
+    @Test
+    void statementCoversHistoryOfSeveralPages() throws InterruptedException {
+        String device = enrolDevice("busy", "north-1");
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            for (int sequence = 1; sequence <= 1000; sequence++) {
+                client.send(
+                        new Command("busy", sequence, Action.CANCEL, "o1", null, Command.NO_QUOTE),
+                        "north-1",
+                        result -> {});
+            }
+            client.awaitIdle();
+        }
+        api.post(device + "/commands", formatPlace(1001, "buy"));
+        waitUntilFilled(device);
+        assertThat(api.get(device + "/events").get("events")).hasSize(1000);
+        assertThat(api.get("/v1/homes/busy/statement").get("energyKwh").decimalValue())
+                .isEqualByComparingTo("30");
+    }
+
+    @Test
+    void changesMarginBaseLoadAndSupply() throws InterruptedException {
+        String start = "'start': '2030-01-16T07:00:00Z'";
+        api.post("/v1/markets/south-1/margin", "{'marginKw': 10}");
+        api.post("/v1/markets/south-1/base-load", "{'baseLoad': [{" + start + ", 'loadKw': 25.5}]}");
+        api.post(
+                "/v1/markets/gsp/supply",
+                "{'slots': [{" + start + ", 'tranches': [{'pricePerMwh': -5.25, 'quantityKw': 400}]}]}");
+        waitUntil(() -> api.get("/v1/markets/south-1")
+                .at("/slots/28/energyPricePerMwh")
+                .asText()
+                .equals("-5.25"));
+        assertThat(api.get("/v1/markets/south-1")
+                        .at("/slots/28/importFlow/capacityKw")
+                        .decimalValue())
+                .isEqualByComparingTo("64.5");
+        assertThat(api.call(400, "POST", "/v1/markets/gsp/supply", "{'slots': [{" + start + ", 'tranches': [{}]}]}")
+                        .get("field")
+                        .asText())
+                .isEqualTo("slots[0].tranches[0].pricePerMwh");
+    }
+
+    @Test
+    void rejectsDeviceIdOfAnotherFeeder() {
+        assertThat(api.call(400, "POST", "/v1/markets/south-1/devices", formatEnrolment("ev-1"))
+                        .get("message")
+                        .asText())
+                .contains("north-1");
+        assertThat(api.get("/v1/markets/south-1/devices").findValuesAsText("deviceId"))
+                .containsExactly("ev-2");
+    }
+
+    @Test
+    void searchesMarkets() {
+        assertThat(api.get("/v1/markets?search=NORTH&kind=feeder").findValuesAsText("marketId"))
+                .containsExactly("north-1");
+        JsonNode page = api.get("/v1/markets?parentId=gsp&offset=1&limit=1");
+        assertThat(page.get("matchCount").asInt()).isEqualTo(2);
+        assertThat(page.findValuesAsText("marketId")).containsExactly("south");
+        assertThat(api.get("/v1/markets?sort=loading").findValues("peakLoadingPercent"))
+                .map(JsonNode::decimalValue)
+                .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @Test
+    void changesParameters() {
+        api.call(200, "PATCH", "/v1/parameters", "{'max_orders_per_device': 32}");
+        api.call(400, "PATCH", "/v1/parameters", "{'max_orders_per_device': 0}");
+        assertThat(api.get("/v1/parameters").get("max_orders_per_device").asInt())
+                .isEqualTo(32);
+    }
+
+    @Test
+    void reportsHealthAndMetrics() throws InterruptedException {
+        waitUntil(() -> api.get("/v1/cluster").get("healthy").asBoolean());
+        api.withToken("unknown").get("/healthz");
+        api.withToken("unknown").get("/readyz");
+        assertThat(api.get("/v1/clock").get("time").asText()).startsWith("2030-01-15T17");
+        assertThat(api.getText("/metrics", "text/plain"))
+                .containsPattern("gridmarket_shard_entries_total\\{shard=\"1\"} [1-9]")
+                .contains("jvm_memory_used_bytes");
+    }
+
+    @Test
+    void descriptionListsExactlyTheRoutes() {
+        Router router = new Router();
+        HttpApi.addRoutes(router, null, null);
+        assertThat(api.description().operationsByRoute.keySet())
+                .containsExactlyInAnyOrderElementsOf(router.listRoutes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            classes = {
+                Side.class,
+                ServiceLevel.class,
+                OrderStatus.class,
+                EventType.class,
+                RefusalReason.class,
+                NodeKind.class,
+                DeviceKind.class,
+                Explanation.Constraint.class
+            })
+    void descriptionListsEveryConstant(Class<?> type) {
+        assertThat(api.description().document.at("/components/schemas/" + type.getSimpleName() + "/enum"))
+                .hasToString(Json.encode(type.getEnumConstants()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"speed\": 1}", "{\"time\": \"\", \"speed\": 1, \"undescribed\": 1}"})
+    void descriptionCheckDetectsMismatch(String body) {
+        assertThatThrownBy(() -> api.description()
+                        .checkExchange("GET", URI.create("/v1/clock"), "", 200, "application/json", body))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void survivesLossOfOneNodeAndReportsLossOfTwo() throws Exception {
+        String device = enrolDevice("failover", "north-1");
+        try (Stream<String> stream = api.openEventStream(device + "/events", 0)) {
+            cluster.killNode("node-2");
+            api.post(device + "/commands", formatCancel(1));
+            assertThat(stream.findFirst()).hasValue("id: 1");
+        }
+        cluster.killNode("node-3");
+        waitUntil(() -> api.getStatus("/readyz") == 503);
+        api.get("/healthz");
+        assertThat(api.get("/v1/cluster").get("healthy").asBoolean()).isFalse();
+        assertThat(api.getText("/metrics", "text/plain")).containsPattern("gridmarket_shard_ready\\{.*} 0");
+        assertThat(api.get("/v1/markets").get("unavailableShardIds")).isNotEmpty();
+    }
+
+    private static ApiCaller createCaller(ClusterFile.Node node) {
+        return new ApiCaller(node.httpUrl(), api.token(), api.description());
+    }
+
+    private static ApiCaller createTokenCaller(String scope) {
+        return api.withToken(api.post("/v1/tokens", scope).get("token").asText());
+    }
+
+    /** Enrols a device in a home with the same id, and returns the device's path. */
+    private static String enrolDevice(String deviceId, String feederId) {
+        api.post("/v1/markets/" + feederId + "/devices", formatEnrolment(deviceId));
+        return "/v1/devices/" + URLEncoder.encode(deviceId, StandardCharsets.UTF_8);
+    }
+
+    private static String formatEnrolment(String deviceId) {
+        return "{'devices': [{'deviceId': '%s', 'homeId': '%s', 'kind': 'ev', 'maxImportKw': 7, 'maxExportKw': 7}]}"
+                .formatted(deviceId, deviceId);
+    }
+
+    private static String formatPlace(int sequence, String side) {
+        return "{'sequence': %d, 'action': 'place', 'orderId': 'o1', 'side': '%s', 'energyKwh': 30, %s}"
+                .formatted(sequence, side, TERMS);
+    }
+
+    private static String formatAmend(int sequence) {
+        return "{'sequence': %d, 'action': 'amend', 'orderId': 'o1', 'energyKwh': 10.5, %s}".formatted(sequence, TERMS);
+    }
+
+    private static String formatCancel(int sequence) {
+        return "{'sequence': %d, 'action': 'cancel', 'orderId': 'o1'}".formatted(sequence);
+    }
+
+    private static BigDecimal sumField(JsonNode node, String name) {
+        return node.findValues(name).stream()
+                .map(JsonNode::decimalValue)
+                .reduce(BigDecimal::add)
+                .orElseThrow();
+    }
+
+    private static void waitUntilFilled(String device) throws InterruptedException {
+        waitUntil(() -> api.get(device).at("/orders/0/status").asText().equals("filled"));
+    }
+
+    /** Polls until the test's timeout interrupts it. */
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(50);
+        }
+    }
+}
