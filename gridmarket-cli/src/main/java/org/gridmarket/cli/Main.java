@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             ValidateCommand.class,
             ImportCommand.class,
             SimulateCommand.class,
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             FleetCommand.class,

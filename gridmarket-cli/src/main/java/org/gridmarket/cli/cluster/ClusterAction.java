@@ -11,12 +11,12 @@ import picocli.CommandLine.Spec;
 
 /** A command that reports a cluster's failure as one line and exit code 1. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-abstract class ClusterAction implements Callable<Integer> {
+public abstract class ClusterAction implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
     /** Runs the command, and returns false for exit code 1. */
-    abstract boolean execute(PrintWriter output) throws IOException, InterruptedException;
+    protected abstract boolean execute(PrintWriter output) throws IOException, InterruptedException;
 
     @Override
     public Integer call() throws Exception {

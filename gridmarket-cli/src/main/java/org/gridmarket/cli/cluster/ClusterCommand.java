@@ -101,7 +101,7 @@ public final class ClusterCommand {
         private CreationOptions creation;
 
         @Override
-        boolean execute(PrintWriter output) throws IOException, InterruptedException {
+        protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
             Scenario scenario = scenarioDirectory == null ? null : Scenario.open(scenarioDirectory);
             LocalClusterOptions options = LocalClusterOptions.create(dataDirectory)
                     .withJvmOptions(jvmOptions)
@@ -143,7 +143,7 @@ public final class ClusterCommand {
         private Path dataDirectory;
 
         @Override
-        boolean execute(PrintWriter output) throws IOException {
+        protected boolean execute(PrintWriter output) throws IOException {
             LocalCluster.open(dataDirectory).close();
             output.println("No node in " + dataDirectory + " is running now.");
             return true;
@@ -160,7 +160,7 @@ public final class ClusterCommand {
         private ClusterOption cluster;
 
         @Override
-        boolean execute(PrintWriter output) {
+        protected boolean execute(PrintWriter output) {
             try (GridClient client = GridClient.create(
                     ClientOptions.of(cluster.readClusterFile()).withTimeout(TIMEOUT))) {
                 ClusterStatus status = Futures.await(ClusterMonitor.requestStatus(client));
@@ -195,7 +195,7 @@ public final class ClusterCommand {
         private CreationOptions creation;
 
         @Override
-        boolean execute(PrintWriter output) throws IOException {
+        protected boolean execute(PrintWriter output) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(outputDirectory);
             directory.createCluster(new ClusterSpecification(
                     hosts, creation.basePort, spareCount, creation.clock.createDefinition(null), creation.tls));
@@ -219,7 +219,7 @@ public final class ClusterCommand {
         private ClusterOption cluster;
 
         @Override
-        boolean execute(PrintWriter output) throws InterruptedException {
+        protected boolean execute(PrintWriter output) throws InterruptedException {
             ClusterFile clusterFile = cluster.readClusterFile();
             ScenarioLoader loader = new ScenarioLoader(Scenario.open(scenarioDirectory));
             try (GridClient client = GridClient.create(clusterFile)) {

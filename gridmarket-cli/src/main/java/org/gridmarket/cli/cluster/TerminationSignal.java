@@ -5,14 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.ExitCode;
 
 /** Lets a command finish after SIGINT or SIGTERM, and exit with its own code instead of the signal's. */
-final class TerminationSignal {
+public final class TerminationSignal {
     private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     private volatile boolean received;
 
     private TerminationSignal() {}
 
     /** Runs {@code command}. A signal runs {@code stopRequest}, which must make the command return. */
-    static int runCommand(Runnable stopRequest, Callable<Integer> command) throws Exception {
+    public static int runCommand(Runnable stopRequest, Callable<Integer> command) throws Exception {
         TerminationSignal signal = new TerminationSignal();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> signal.handleShutdown(stopRequest), "shutdown"));
         try {

@@ -35,7 +35,7 @@ public record ClusterDirectory(Path path) {
 
     /** Creates a cluster's files. The bundles appear last and at once, so an interrupted creation leaves no cluster. */
     public void createCluster(ClusterSpecification specification) throws IOException {
-        Path stagingDirectory = path.resolve("nodes.incomplete");
+        Path stagingDirectory = getStagingDirectory();
         boolean interrupted = Files.exists(stagingDirectory);
         if (hasCluster() || (Files.exists(getClusterFilePath()) && !interrupted)) {
             throw new InvalidInputException("directory " + path + " already has the files of a cluster");
@@ -60,6 +60,13 @@ public record ClusterDirectory(Path path) {
         new ClusterFile(operatorSecret, tls ? issueCertificates(state, stagingDirectory) : null, nodes)
                 .write(getClusterFilePath());
         PrivateFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
+    }
+
+    /** Deletes a stopped cluster's nodes and cluster.json. If that is interrupted, the next creation completes it. */
+    public void deleteCluster() throws IOException {
+        PrivateFiles.moveAtomically(getBundlesDirectory(), getStagingDirectory());
+        Files.deleteIfExists(getClusterFilePath());
+        MoreFiles.deleteRecursively(getStagingDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     public List<NodeBundle> readBundles() {
@@ -89,6 +96,10 @@ public record ClusterDirectory(Path path) {
 
     private Path getBundlesDirectory() {
         return path.resolve("nodes");
+    }
+
+    private Path getStagingDirectory() {
+        return path.resolve("nodes.incomplete");
     }
 
     private void createDirectory() {

@@ -32,7 +32,7 @@ import org.gridmarket.server.security.Tokens;
 public record ClusterSpecification(
         List<String> hosts, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
     public static final int DEFAULT_BASE_PORT = 7400;
-    static final int PORTS_PER_NODE = 3;
+    public static final int PORTS_PER_NODE = 3;
     private static final int MAX_PORT = 65_535;
 
     public ClusterSpecification {

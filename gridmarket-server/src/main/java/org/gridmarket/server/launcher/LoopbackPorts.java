@@ -10,7 +10,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.Member;
 
 /** Tests whether ports on the loopback interface are free, by listening on them for a moment. */
-final class LoopbackPorts {
+public final class LoopbackPorts {
     static final String HOST = "127.0.0.1";
 
     /** Operating systems take the ports of outgoing connections from above this range. */
@@ -25,9 +25,13 @@ final class LoopbackPorts {
     static int findFreeRange(int portCount) {
         return ThreadLocalRandom.current()
                 .ints(ATTEMPT_COUNT, MIN_BASE_PORT, MAX_BASE_PORT)
-                .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::isFree))
+                .filter(first -> isRangeFree(first, portCount))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("found no range of " + portCount + " free ports"));
+    }
+
+    public static boolean isRangeFree(int firstPort, int portCount) {
+        return IntStream.range(firstPort, firstPort + portCount).allMatch(LoopbackPorts::isFree);
     }
 
     static void checkFree(Member member) {

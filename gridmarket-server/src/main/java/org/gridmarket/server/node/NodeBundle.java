@@ -35,6 +35,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:MetaspaceSize=128m",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
+            // SOFAJRaft has old generated code. docs/security.md describes the exposure.
+            "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
             "-Dio.netty.leakDetection.level=disabled");
 
     private static final ObjectMapper JSON = new ObjectMapper()
