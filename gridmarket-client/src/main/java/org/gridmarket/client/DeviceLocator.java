@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.LocateDevicesRequest;
+import org.gridmarket.protocol.v1.LocateDevicesResponse;
 import org.gridmarket.protocol.v1.LocatedDevice;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,25 @@ final class DeviceLocator {
     private record Destination(String token, int shardId) {}
 
     private record Lookup(
-            List<String> deviceIds,
-            CompletableFuture<Void> sendSignal,
-            CompletableFuture<Map<String, LocatedDevice>> result) {}
+            List<String> deviceIds, CompletableFuture<Void> sendSignal, CompletableFuture<Answer> result) {}
+
+    private record Answer(Map<String, LocatedDevice> devicesById, Set<String> forbiddenIds) {
+        static Answer decode(LocateDevicesResponse response) {
+            return new Answer(
+                    response.getDevicesList().stream()
+                            .collect(Collectors.toMap(LocatedDevice::getDeviceId, device -> device)),
+                    Set.copyOf(response.getForbiddenDeviceIdsList()));
+        }
+
+        void completeIfListed(String deviceId, CompletableFuture<LocatedDevice> located) {
+            if (devicesById.containsKey(deviceId)) {
+                located.complete(devicesById.get(deviceId));
+            } else if (forbiddenIds.contains(deviceId)) {
+                located.completeExceptionally(new ClientException(
+                        ClientException.Kind.PERMISSION_DENIED, "the token does not cover device '" + deviceId + "'"));
+            }
+        }
+    }
 
     private final Routing routing;
     private final Map<Destination, Lookup> openLookups = new HashMap<>();
@@ -65,8 +82,7 @@ final class DeviceLocator {
         Futures.gather(
                         shardIds,
                         shardId -> addToLookup(new Destination(token, shardId), deviceId)
-                                .thenApply(devices ->
-                                        devices.containsKey(deviceId) && located.complete(devices.get(deviceId))))
+                                .thenAccept(answer -> answer.completeIfListed(deviceId, located)))
                 .whenComplete((answers, failure) -> {
                     if (!located.isDone()) {
                         located.completeExceptionally(
@@ -80,8 +96,7 @@ final class DeviceLocator {
         return located;
     }
 
-    private synchronized CompletableFuture<Map<String, LocatedDevice>> addToLookup(
-            Destination destination, String deviceId) {
+    private synchronized CompletableFuture<Answer> addToLookup(Destination destination, String deviceId) {
         Lookup lookup = openLookups.computeIfAbsent(destination, this::openLookup);
         lookup.deviceIds().add(deviceId);
         if (lookup.deviceIds().size() == WireLimits.MAX_LOCATED_DEVICES) {
@@ -104,7 +119,7 @@ final class DeviceLocator {
         routing.getConnections().runCallback(() -> lookup.sendSignal().complete(null));
     }
 
-    private CompletableFuture<Map<String, LocatedDevice>> sendLookup(Destination destination, List<String> deviceIds) {
+    private CompletableFuture<Answer> sendLookup(Destination destination, List<String> deviceIds) {
         LocateDevicesRequest request = LocateDevicesRequest.newBuilder()
                 .setShardId(destination.shardId())
                 .addAllDeviceIds(new LinkedHashSet<>(deviceIds))
@@ -112,8 +127,7 @@ final class DeviceLocator {
         return routing.callLeader(
                         destination.shardId(),
                         new UnaryRequest<>(destination.token(), TradingServiceGrpc.getLocateDevicesMethod(), request))
-                .thenApply(response -> response.getDevicesList().stream()
-                        .collect(Collectors.toMap(LocatedDevice::getDeviceId, device -> device)));
+                .thenApply(Answer::decode);
     }
 
     private synchronized @Nullable String findCachedFeederId(String deviceId) {

@@ -99,6 +99,8 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                         .setDeviceId(deviceId)
                         .setFeederId(detail.device().feederId())
                         .setNextSequence(detail.nextSequence());
+            } else if (!caller.canReadDevice(deviceId)) {
+                response.addForbiddenDeviceIds(deviceId);
             }
         }
         return response.build();
