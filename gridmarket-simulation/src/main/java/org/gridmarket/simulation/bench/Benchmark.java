@@ -174,6 +174,7 @@ public final class Benchmark implements AutoCloseable {
         progressListener.accept("Filling the order book");
         long startNanos = System.nanoTime();
         driver.fillBook();
+        sampledRefusalCount = client.getOverloadRefusalCount();
         Total.MAX_BOOK_FILL_MILLIS.addTo(totals, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         // Promotes the checks' new state now, so that young collections do not copy it while latency is measured.
         System.gc();

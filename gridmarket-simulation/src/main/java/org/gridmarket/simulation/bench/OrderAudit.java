@@ -180,16 +180,20 @@ final class OrderAudit {
                     event,
                     "reports " + event.getFilledWh() + " Wh filled; the changes sum to " + order.filledWh + " Wh");
         }
+        if (order.energyWh == 0
+                && event.getPendingReleaseWh() == 0
+                && order.schedule.hasEnergyAfter(event.getTimeMillis() + NOTICE_MILLIS)) {
+            report(Check.SCHEDULE, event, "keeps cancelled energy without reporting a pending release");
+        }
         if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + event.getPendingReleaseWh())) {
             report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");
         }
     }
 
     private void checkPower(DeviceEvent event, Order order, DeviceOrders device) {
-        long boundWatts = order.energyWh == 0 ? 0 : order.sign * order.maxPowerWatts;
-        if (event.getPendingReleaseWh() == 0
-                && !order.schedule.isWithin(
-                        Math.min(0, boundWatts), Math.max(0, boundWatts), event.getTimeMillis() + NOTICE_MILLIS)) {
+        long boundWatts = order.sign * order.maxPowerWatts;
+        // The benchmark's amendments never change the maximum power, so it also bounds what waits for release.
+        if (!order.schedule.isWithin(Math.min(0, boundWatts), Math.max(0, boundWatts), event.getTimeMillis())) {
             report(Check.SCHEDULE, event, "leaves the order's power outside 0 to " + boundWatts + " W");
         }
         if (!device.sumSchedules().isWithin(-device.maxExportWatts, device.maxImportWatts, event.getTimeMillis())) {

@@ -134,6 +134,13 @@ class BenchChecksTest {
     }
 
     @Test
+    void detectsACancelThatReleasesNothing() {
+        runWithOverride("getChangeCount", event -> event.getType() == EventType.CANCELLED ? 0 : event.getChangeCount());
+
+        assertViolation("keeps cancelled energy");
+    }
+
+    @Test
     void detectsAWrongFilledEnergy() {
         runWithOverride("getFilledWh", event -> event.getFilledWh() + 1);
 
