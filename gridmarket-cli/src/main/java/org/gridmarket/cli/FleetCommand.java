@@ -2,8 +2,10 @@ package org.gridmarket.cli;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.Scenario;
@@ -69,7 +71,8 @@ final class FleetCommand implements Callable<Integer> {
     @Option(
             names = "--until",
             paramLabel = "TIME",
-            description = "Stops at this market time, such as 2027-01-12T20:00:00Z (default: the last deadline).")
+            description =
+                    "Stops at this market time, such as 2027-01-12T20:00:00Z (default: the last row, or the last deadline if that follows within five real minutes).")
     private @Nullable OffsetDateTime untilTime;
 
     @Option(
@@ -86,7 +89,12 @@ final class FleetCommand implements Callable<Integer> {
         Partition partition = Partition.parseText(partitionText);
         ClusterFile cluster = ClusterFile.read(clusterFile);
         Scenario scenario = Scenario.open(scenarioDirectory);
-        return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);
+        try {
+            return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);
+        } catch (ClientException exception) {
+            spec.commandLine().getErr().println("error: " + exception.getMessage());
+            return Main.EXIT_FAILED_CHECK;
+        }
     }
 
     private int runLive(ClusterFile cluster, Scenario scenario, Partition partition) throws InterruptedException {
@@ -126,7 +134,7 @@ final class FleetCommand implements Callable<Integer> {
         FleetFigures figures = fleet.getFigures();
         PrintWriter out = spec.commandLine().getOut();
         out.println(figures.commandCount() + " commands decided (" + figures.refusalCount() + " refused), "
-                + figures.eventCount() + " events received");
+                + figures.eventCount() + " events received by " + Instant.ofEpochMilli(figures.marketMillis()));
         out.println(Units.toKilo(figures.boughtWh()) + " kWh bought, " + Units.toKilo(figures.soldWh()) + " kWh sold, "
                 + Units.toKilo(figures.curtailedWh()) + " kWh curtailed");
         out.println("Wrote fills.csv (" + rowCount + " rows) and settlement.csv to " + outputDirectory);

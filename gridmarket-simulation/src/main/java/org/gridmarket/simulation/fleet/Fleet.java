@@ -5,9 +5,11 @@ import org.gridmarket.core.audit.Violations;
 
 /** A set of devices that trade with a cluster. Results and figures cover the cluster's history from its start. */
 public sealed interface Fleet extends AutoCloseable permits ReplayFleet, LiveFleet {
+    long NO_END = Long.MAX_VALUE;
+
     /**
-     * Trades until {@code untilMillis}, or until nothing is left to trade, then writes fills.csv and settlement.csv. It
-     * may be called once.
+     * Trades until {@code untilMillis}, which may be {@link #NO_END}, or until nothing is left to send, then writes
+     * fills.csv and settlement.csv. It may be called once.
      *
      * @return the row count of fills.csv
      */

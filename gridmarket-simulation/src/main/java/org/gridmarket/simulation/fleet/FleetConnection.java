@@ -1,8 +1,8 @@
 package org.gridmarket.simulation.fleet;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +21,7 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.client.RoutingTable;
+import org.gridmarket.client.ShardState;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.Violations;
@@ -106,6 +107,10 @@ final class FleetConnection implements AutoCloseable {
         return clock.getMarketMillis();
     }
 
+    double computeRealMillisUntil(long marketMillis) {
+        return (double) (marketMillis - clock.getMarketMillis()) / clock.speed();
+    }
+
     /** Subscribes to all events of the partition, and returns once {@code listener} has received the past ones. */
     void subscribeEvents(EventListener listener) {
         if (feederIds.isEmpty()) {
@@ -121,13 +126,8 @@ final class FleetConnection implements AutoCloseable {
                     listener.onEvent(shardId, event);
                 });
         watchForFailure(subscription.getCompletion());
-        Map<Integer, Long> positionsByShardId = new HashMap<>();
-        for (int shardId : listShardIds()) {
-            positionsByShardId.put(
-                    shardId,
-                    Futures.await(client.getQueries().getShard(shardId)).historyPosition());
-        }
-        awaitEvents(positionsByShardId);
+        Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(listShardIds(), client.getQueries()::getShard);
+        awaitEvents(Maps.transformValues(states, state -> Futures.await(state).historyPosition()));
     }
 
     void awaitEvents(Map<Integer, Long> positionsByShardId) {

@@ -22,6 +22,9 @@ import org.gridmarket.simulation.SkippedRows;
  * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
  */
 public final class ReplayFleet implements Fleet {
+    /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
+    private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
+
     private final Scenario scenario;
     private final Consumer<String> skippedRows;
     private final FleetConnection connection;
@@ -59,8 +62,10 @@ public final class ReplayFleet implements Fleet {
             }
             operations.awaitCommits();
             long lastOrderMillis = sendOrders(orders, untilMillis);
-            waitUntil(
-                    Math.min(untilMillis, Math.max(lastOrderMillis, operations.getLastOperationMillis())), untilMillis);
+            waitUntil(Math.min(untilMillis, operations.getLastOperationMillis()), untilMillis);
+            if (untilMillis != NO_END || connection.computeRealMillisUntil(lastOrderMillis) <= MAX_FINAL_WAIT_MILLIS) {
+                waitUntil(Math.min(untilMillis, lastOrderMillis), untilMillis);
+            }
             operations.awaitCommits();
             return recorder.writeFiles(connection);
         }

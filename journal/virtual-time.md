@@ -1,0 +1,46 @@
+# Virtual time
+
+## Problem
+
+`simulate` must run 4 million devices and 20 million commands in five minutes on eight cores, which is 120 µs of CPU per
+command, and write the same bytes on any number of threads.
+
+The first driver ticked every 250 ms of market time and skipped idle ticks. On `evening-peak` at 1/200 of that size it had
+not finished after 200 s. A profile put 92% of the time in `MarketShard.tick`.
+
+**Wrong guess:** that skipping idle ticks would be enough. With 119,000 commands in 20 hours, and several rounds of summaries
+and signals after each one, a shard is rarely idle in the evening. The cost followed the number of rounds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A tick every 250 ms | The reference: speed 1 below |
+| Longer ticks on one clock | Not built. Beyond 1 s, quotes expire between ticks and commands can no longer fill |
+| Market time X times as fast as monotonic time | Chosen. A cluster already does this with `--clock-speed`, so the markets need no change |
+
+A derating must be effective within 5 s of market time, which one tick at speed 120 exceeds. The clock therefore runs at
+speed 1 for ten seconds after each supply publication or limit event.
+
+Share of buy and sell energy served, and wall time, with `--audit --no-comparison`, on the engine of commit ce437fc. Each
+cell is one run on a shared 32-core machine under other load, so the times are only a rough guide.
+
+| Scenario, scale, seed | Speed 1 | 4 | 20 | 40 | 120 |
+|---|---|---|---|---|---|
+| `evening-peak`, 0.005, 1 | 91.39%, 239 s | 91.39%, 132 s | 91.40%, 41 s | 91.38%, 33 s | 91.36%, 21 s |
+| `scarce-fortnight`, 0.0005, 3 | | 82.68%, 240 s | | 82.65%, 85 s | 82.60%, 58 s |
+| `wind-drop`, 0.001, 3 | | 90.95%, 55 s | | 90.95%, 32 s | 90.94%, 29 s |
+| `export-congestion`, 0.001, 3 | | 92.04%, 35 s | | 92.04%, 23 s | 92.04%, 22 s |
+
+No run had a violation. The default is 120, which loses at most 0.08 points. It is also the maximum, because it leaves four
+rounds in the two-minute gate, and the allocation study lost five points with one.
+
+At speed 120 ticks were still 84% of the profile: serving queues 31%, rebuilding curves 31%, passing summaries and signals 10%.
+
+## Determinism and parallelism
+
+- One shard per supply point needs no synchronization, because trees share no market. A scenario with one supply point
+  therefore uses one core. Splitting a tree would need a barrier at every tick, and was not tried.
+- Shards run ahead of each other freely, with at most 256 batches of 4,096 rows in flight. Fills are sorted on disk afterwards.
+- Statistics are integer sums, so their order does not matter. Ratios are printed from `BigDecimal`, never from a `double`.
+- Node flows are summed in joules. Each change rounds its energy to whole Wh, so a sum of Wh could put a full node over its limit.
