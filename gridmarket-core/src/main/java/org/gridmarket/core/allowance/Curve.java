@@ -6,7 +6,7 @@ import org.gridmarket.core.IntegerMath;
 /** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
 public final class Curve {
     private static final int[] DEADBAND_COLUMNS = {
-        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY
+        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY, Summary.POSITION
     };
 
     private final long[] columns = new long[Summary.RELEASED];
@@ -60,11 +60,18 @@ public final class Curve {
     }
 
     private boolean passesDeadband(Boundary boundary, int row) {
+        boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];
+        for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {
+            if (columns[column] != boundary.getLink().getOutgoing(row, column)) {
+                return true;
+            }
+        }
         for (int column : DEADBAND_COLUMNS) {
             if (boundary.isWorthReporting(row, column, columns[column])) {
                 return true;
             }
         }
-        return false;
+        // A waiting release, which has the highest rank, is reported however small it is.
+        return queue.findMarginalRank(0) == Integer.MAX_VALUE;
     }
 }

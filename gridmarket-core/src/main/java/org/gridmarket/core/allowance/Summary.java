@@ -31,7 +31,7 @@ public final class Summary {
     /** By service level, the sold power, which orders curtailment between children. */
     public static final int SOLD = BAND_RANKS + BAND_COUNT;
 
-    /** The net energy as mean power over the slot. Prices follow it, so a short fill moves them little. */
+    /** The mean power of the feeders whose net energy flows this way. Prices follow it, not a short fill's power. */
     public static final int MEAN_WATTS = SOLD + SERVICE_LEVEL_COUNT;
 
     /** The headroom that fills take. */

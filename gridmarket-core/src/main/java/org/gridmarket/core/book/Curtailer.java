@@ -53,6 +53,7 @@ final class Curtailer {
             blocked |= remainingWatts > 0;
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
                 book.changedRows.set(Horizon.toOppositeRow(row));
+                book.offers.refresh(Horizon.toSlot(row));
             }
         }
         return true;
@@ -100,6 +101,7 @@ final class Curtailer {
         }
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {
+            orders.setDeferred(order, false);
             book.markWindowImproved(order);
         }
     }

@@ -106,6 +106,7 @@ final class CurveBuilder {
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
                 || inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row)
                 || overstatesQueue(row)
+                || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
 

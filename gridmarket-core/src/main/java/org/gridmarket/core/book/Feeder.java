@@ -88,6 +88,7 @@ public final class Feeder implements Allocator {
             book.offers.refresh(slot);
         }
         releaser.retryAll();
+        book.changedRows.set(0, horizon.getRowCount());
         curveBuilder.review();
 
         book.offers.markImproved(0, horizon.getSlotCount());

@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
@@ -24,6 +25,9 @@ final class Offers {
     private static final int OPEN_LEVEL_COUNT = 1;
 
     private static final int ADVANCE_LIMITED = 2;
+
+    /** The headroom at the last refresh, up to the power that gives one Wh in any segment. */
+    private static final int SMALL_HEADROOM_WATTS = 3;
 
     /** Before the gate, less headroom than this is not worth an event. */
     private static final int MIN_ADVANCE_WATTS = 100;
@@ -51,7 +55,7 @@ final class Offers {
         this.positions = positions;
         this.orders = orders;
         horizon = boundary.getHorizon();
-        rows = new Table(horizon.getRowCount(), 3);
+        rows = new Table(horizon.getRowCount(), 4);
     }
 
     int getCost(int row) {
@@ -73,7 +77,7 @@ final class Offers {
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
         return horizon.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
-                - positions.getWatts(row);
+                - positions.getFloor(row);
     }
 
     /** Brings {@code slot} up to date after its position, net energy or boundary changed. */
@@ -93,7 +97,7 @@ final class Offers {
 
     /** Returns the headroom of {@code row} without holdback. */
     long getFreeWatts(int row) {
-        return Math.max(0, boundary.getTradingLimit(row) - positions.getWatts(row));
+        return Math.max(0, boundary.getTradingLimit(row) - positions.getFloor(row));
     }
 
     /** Returns the first slot from {@code slot} on with almost no headroom in either direction, or -1. */
@@ -105,7 +109,13 @@ final class Offers {
         int openLevelCount = countOpenLevels(row);
         int oldOpenLevelCount = rows.get(row, OPEN_LEVEL_COUNT);
         boolean waiting = orders.getQueuedCount(Horizon.toDirection(row)) + orders.getReleasePendingCount() > 0;
-        if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && cost < getCost(row)))) {
+        // A row at the gate stays open with headroom that is too small for a whole Wh, so a rise must wake the queue.
+        int smallWatts = horizon.hasReachedGate(Horizon.toSlot(row))
+                ? (int) Math.min(getFreeWatts(row), Units.SECONDS_PER_HOUR)
+                : 0;
+        boolean better = cost < getCost(row) || smallWatts > rows.get(row, SMALL_HEADROOM_WATTS);
+        rows.set(row, SMALL_HEADROOM_WATTS, smallWatts);
+        if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
         }
 

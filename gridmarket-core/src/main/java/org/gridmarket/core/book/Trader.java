@@ -66,6 +66,7 @@ final class Trader {
             int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
             book.positions.add(row, orders.getLevel(order), -schedule.getWatts(fill), false);
             book.positions.add(row, level, schedule.getWatts(fill), false);
+            book.changedRows.set(row);
         }
     }
 
@@ -92,9 +93,6 @@ final class Trader {
             return 0;
         }
         change(order, slot, fill, schedule.getWatts(fill) - (int) reducedWatts, kind, false);
-        if (hasQueuedSibling(order)) {
-            book.offers.markImproved(slot, slot + 1);
-        }
         return (int) reducedWatts;
     }
 
@@ -187,6 +185,12 @@ final class Trader {
         book.offers.refresh(slot);
         book.changedRows.set(row);
         book.changedRows.set(oppositeRow);
+        if (watts < 0 && hasQueuedSibling(order)) {
+            book.offers.markImproved(slot, slot + 1);
+            for (QueueChanges changes : book.queueChanges) {
+                changes.recordUrgent(slot, slot + 1);
+            }
+        }
     }
 
     private void checkPosition(int row) {
@@ -230,7 +234,7 @@ final class Trader {
                 changes.record(firstSlot, endSlot, queuedWh);
             }
         }
-        if (orders.isReleasePending(order) != oldReleasePending) {
+        if (orders.isReleasePending(order) || oldReleasePending) {
             book.queueChanges[direction.getOpposite().getIndex()].recordUrgent(
                     0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)));
         }

@@ -50,9 +50,9 @@ public final class MarketMaker {
         rows.set(row, EXPECTED_RENT_DEPTH, depth);
     }
 
-    /** Returns the net energy of {@code row} as mean power over its slot. */
+    /** Returns the net energy of {@code row} as mean power over its slot, or 0 if it flows the other way. */
     public long getMeanWatts(int row) {
-        return (long) rows.get(row, NET_WH) * (Units.SECONDS_PER_HOUR / horizon.getSlotSeconds());
+        return Math.max(0L, rows.get(row, NET_WH)) * (Units.SECONDS_PER_HOUR / horizon.getSlotSeconds());
     }
 
     /** Returns the rent of {@code row} as quoted, which is for the next Wh bought. */

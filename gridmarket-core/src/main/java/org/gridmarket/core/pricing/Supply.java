@@ -47,8 +47,8 @@ public final class Supply {
                     int importRow = Horizon.toRow(horizon.getSlot(startMillis / 1000), Direction.IMPORT);
                     int exportRow = Horizon.toOppositeRow(importRow);
                     long baseWatts = boundary.getCapacity().getBaseWatts(importRow);
-                    int price = findMarginalPrice(
-                            tranches, baseWatts + boundary.getLink().getOutgoing(importRow, Summary.MEAN_WATTS));
+                    int price =
+                            findMarginalPrice(tranches, baseWatts + getMeanWatts(importRow) - getMeanWatts(exportRow));
                     long flexibleWatts = -baseWatts;
                     for (Tranche tranche : tranches) {
                         flexibleWatts += tranche.quantityWatts();
@@ -61,6 +61,10 @@ public final class Supply {
                         allocator.invalidate(exportRow);
                     }
                 });
+    }
+
+    private long getMeanWatts(int row) {
+        return boundary.getLink().getOutgoing(row, Summary.MEAN_WATTS);
     }
 
     /** Returns the price of the tranche that supplies the next watt: the cheapest under net export, and at most the last. */
