@@ -1,0 +1,65 @@
+# The HTTP gateway
+
+## Problem
+
+Simple clients, operators and the dashboard need JSON on any node. The node's event loops also carry Raft and orders, and
+its heap belongs to the order books. HTTP must therefore neither block a loop nor hold memory without a bound.
+
+All figures below are from three local node processes (1 GiB heap each, not pinned, plain HTTP, fsync on) with
+`examples/small-network`. The 32-core machine ran other builds, at a load average of 45 to 140. They show orders of
+magnitude, and are not per-core figures.
+
+## Commands: a gateway over the Java client
+
+Each route calls the Java client with the caller's token. Calling a local shard directly would save a hop for a third of
+the requests, but would repeat routing, retries and authorization. It was not built.
+
+wrk, closed loop, 10 s a run, places and then amendments for 10,000 new devices of one feeder, all answered with 200:
+
+| Connections | Commands/s | Median, ms | p99, ms |
+|---|---|---|---|
+| 256, cold JVM | 6,800 | 29 | 472 |
+| 256, three warm runs | 10,500 / 10,700 / 9,800 | 24 / 22 / 26 | 52 / 55 / 45 |
+| 1 | 90 | 10 | 53 |
+
+Enrolling 10,000 devices in one request took 1.6 s cold and 0.15 to 0.2 s warm.
+
+Wrong guess: that sharing the client's device cache between tokens was harmless, since the shard checks every call. An
+aggregator got 403 for another's device if it was cached and 404 if not, because the lookup omitted devices outside the
+token's scope. A test that asked for one cached and one uncached device found it.
+
+## Streams: pull, not push
+
+A streamed body is asked for its next chunk only after the socket has accepted the previous one. For Server-Sent Events a
+chunk is a page of the device's stored history. Resuming, failover, revocation and slow readers then need no code of
+their own.
+
+The price is polling: every 0.1 s after an event, slowing to 0.8 s. With 1,000 idle streams the three nodes together
+used 0.49 to 0.75 cores, against 0.16 to 0.28 with none. A subscription for each stream was not built: it receives a
+message on every 250 ms tick, which is more than polling sends. One subscription for each shard, used only to wake the
+streams, would remove both the idle cost and the delay. That is the next step if nodes have to serve many streams.
+
+## Memory
+
+The first version bounded request bodies and kept one unsent chunk for each connection. That is a bound, but by
+calculation a useless one: 2,048 connections with a 3 MB list of markets each are 6 GB. Requests and unsent responses now
+share one 64 MiB budget. The first 16 KiB of each is exempt, so commands still work when the budget is spent.
+
+A day's settlement for 9,312 markets is 447,000 rows, so the export reads one window of slots at a time.
+
+| Window | Export of 380 days, five markets |
+|---|---|
+| Two hours | 29 s (one run) |
+| As many slots as give 20,000 rows: chosen | 0.07 to 0.14 s (three runs) |
+
+## Status codes
+
+A sequence gap is 429 and a reused sequence is 400. 409 would describe both better, but the fixed interface has clients
+retry exactly 429 and 503, and a gap is retryable while a reused sequence is not. Unknown fields are rejected, since
+ignoring a misspelt `limitPricePerMwh` would buy at any price.
+
+## OpenAPI
+
+The description is a file, not generated from the code, so that it is an independent statement of the contract. The API
+tests validate their JSON exchanges against it with undescribed fields forbidden, and compare its routes and enums with
+the code's.
