@@ -101,11 +101,12 @@ final class LimitAudit {
         FlowAudit audit = new FlowAudit(violations);
         audit.apply(new Operation.Configure(scenario.getParameters()));
         for (String nodeId : includedIds) {
-            NetworkNode node = network.getNode(nodeId);
+            Operation.AddMarket market = Operation.AddMarket.of(network, nodeId);
+            NetworkNode node = market.node();
             NetworkNode unlimited =
                     new NetworkNode(nodeId, node.parentId(), node.kind(), Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
             audit.apply(new Operation.AddMarket(
-                    sharedIds.contains(nodeId) ? unlimited : node, network.getAncestorIds(nodeId), List.of()));
+                    sharedIds.contains(nodeId) ? unlimited : node, market.ancestorIds(), market.childIds()));
             audit.apply(new Operation.SetBaseLoad(nodeId, scenario.getBaseLoad(nodeId)));
             audit.apply(new Operation.OpenMarket(nodeId));
         }
