@@ -3,6 +3,7 @@ package org.gridmarket.scenario;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -57,7 +59,8 @@ final class DevicesFile {
             }
         });
         if (!conflictingHashes.isEmpty()) {
-            reportConflicts(directory, conflictingHashes, problems);
+            findConflicts(directory, conflictingHashes)
+                    .forEach(message -> problems.report(new InvalidInputException(message)));
         }
     }
 
@@ -79,23 +82,25 @@ final class DevicesFile {
         }
     }
 
-    private static void reportConflicts(Path directory, Set<Long> hashes, ProblemHandler problems) {
+    private static List<String> findConflicts(Path directory, Set<Long> hashes) {
+        List<String> messages = new ArrayList<>();
         Set<String> deviceIds = new HashSet<>();
         Map<String, String> feedersByHome = new HashMap<>();
         CsvTable.read(directory.resolve(NAME), COLUMNS, reportedProblem -> {}, row -> {
             String deviceId = row.getId("device_id");
             if (hashes.contains(Hashing.hashText(deviceId)) && !deviceIds.add(deviceId)) {
-                problems.report(row.createError("device_id", "the device is defined twice"));
+                messages.add(row.describeField("device_id") + ": the device is defined twice");
             }
             String homeId = row.getId("home_id");
             if (hashes.contains(Hashing.hashText(homeId))) {
                 String feederId = feedersByHome.computeIfAbsent(homeId, id -> row.getId("feeder_id"));
                 if (!feederId.equals(row.getId("feeder_id"))) {
-                    problems.report(
-                            row.createError("home_id", "the home also has a device on feeder '" + feederId + "'"));
+                    messages.add(
+                            row.describeField("home_id") + ": the home also has a device on feeder '" + feederId + "'");
                 }
             }
         });
+        return messages;
     }
 
     private static Device parseDevice(CsvTable row, NetworkFile network) {

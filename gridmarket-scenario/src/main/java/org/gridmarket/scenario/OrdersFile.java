@@ -2,7 +2,13 @@ package org.gridmarket.scenario;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -15,7 +21,7 @@ import org.gridmarket.scenario.csv.CsvOutput;
 import org.gridmarket.scenario.csv.CsvTable;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and writes the optional orders.csv. An instance returns the rows of one file in file order. */
+/** Reads and writes the optional orders.csv. An instance returns the rows of one file in file order. The calling thread splits the file into fields, and the common pool converts them, which is most of the work. */
 final class OrdersFile implements Cursor<OrderRow> {
     static final String NAME = "orders.csv";
     static final List<String> COLUMNS = List.of(
@@ -31,6 +37,13 @@ final class OrdersFile implements Cursor<OrderRow> {
             "service_level",
             "limit_price_per_mwh");
 
+    private static final int BATCH_ROW_COUNT = 512;
+    private static final int MAX_PENDING_BATCHES = 4;
+
+    private record Batch(List<OrderRow> rows, List<String> refusals) {}
+
+    private final Queue<ForkJoinTask<Batch>> pendingBatches = new ArrayDeque<>();
+    private Iterator<OrderRow> currentRows = Collections.emptyIterator();
     private final CsvTable table;
     private final Consumer<String> refusalHandler;
 
@@ -75,18 +88,42 @@ final class OrdersFile implements Cursor<OrderRow> {
 
     @Override
     public @Nullable OrderRow readNext() {
-        while (table.readRow()) {
-            OrderRow row = parseRow(table, refusalHandler);
-            if (row != null) {
-                return row;
+        while (!currentRows.hasNext()) {
+            submitBatches();
+            if (pendingBatches.isEmpty()) {
+                return null;
             }
+            Batch batch = pendingBatches.remove().join();
+            batch.refusals().forEach(refusalHandler);
+            currentRows = batch.rows().iterator();
         }
-        return null;
+        return currentRows.next();
     }
 
     @Override
     public void close() {
         table.close();
+    }
+
+    private void submitBatches() {
+        while (pendingBatches.size() < MAX_PENDING_BATCHES) {
+            CsvTable rows = table.splitBatch(BATCH_ROW_COUNT);
+            if (rows == null) {
+                return;
+            }
+            pendingBatches.add(ForkJoinTask.adapt(() -> parseBatch(rows)).fork());
+        }
+    }
+
+    private static Batch parseBatch(CsvTable rows) {
+        Batch batch = new Batch(new ArrayList<>(BATCH_ROW_COUNT), new ArrayList<>());
+        while (rows.readRow()) {
+            OrderRow row = parseRow(rows, batch.refusals()::add);
+            if (row != null) {
+                batch.rows().add(row);
+            }
+        }
+        return batch;
     }
 
     private static boolean isSorted(Path file) {

@@ -1,10 +1,6 @@
 package org.gridmarket.scenario.csv;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Files;
@@ -15,16 +11,15 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the rows of a CSV file and converts the current row's fields. Every error names the file, row, field and
@@ -36,20 +31,18 @@ public final class CsvTable implements AutoCloseable {
     private static final char NO_BREAK_SPACE = 0xA0;
 
     private final CsvHeader header;
-    private final CsvReader<CsvRecord> reader;
-    private final Iterator<CsvRecord> records;
+    private final CsvRecords records;
     private final Map<String, Integer> columnIndexes = new HashMap<>();
     private final NumberParser numberParser;
     private final TimeParser timeParser;
     private List<String> fields = List.of();
     private long rowNumber;
 
-    private CsvTable(CsvHeader header, ZoneId zone) {
+    private CsvTable(CsvHeader header, CsvRecords records, NumberParser numberParser, TimeParser timeParser) {
         this.header = header;
-        reader = header.openReader();
-        records = reader.iterator();
-        numberParser = new NumberParser(header);
-        timeParser = new TimeParser(header, zone);
+        this.records = records;
+        this.numberParser = numberParser;
+        this.timeParser = timeParser;
     }
 
     /** Opens a file whose times without an offset are UTC. */
@@ -71,7 +64,7 @@ public final class CsvTable implements AutoCloseable {
             throw new InvalidInputException(
                     file + ", row " + header.lineNumber() + ": the header has no column " + String.join(", ", missing));
         }
-        return new CsvTable(header, zone);
+        return new CsvTable(header, CsvRecords.open(header), new NumberParser(header), new TimeParser(header, zone));
     }
 
     /** Returns those of {@code candidates} that the file's header has. */
@@ -112,6 +105,12 @@ public final class CsvTable implements AutoCloseable {
         }
         checkFieldCount();
         return true;
+    }
+
+    /** Moves the next rows to a table that another thread may convert. Returns null after the last row. */
+    public @Nullable CsvTable splitBatch(int maxRowCount) {
+        CsvRecords batch = records.splitBatch(maxRowCount);
+        return batch == null ? null : new CsvTable(header, batch, numberParser, timeParser);
     }
 
     public long getRowNumber() {
@@ -243,11 +242,7 @@ public final class CsvTable implements AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            reader.close();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        records.close();
     }
 
     private static void readRows(
@@ -272,40 +267,23 @@ public final class CsvTable implements AutoCloseable {
     }
 
     private boolean readRecord() {
-        try {
-            while (records.hasNext()) {
-                CsvRecord record = records.next();
-                rowNumber = record.getStartingLineNumber();
-                fields = record.getFields();
-                if (rowNumber > header.lineNumber() && findValue(0) >= 0) {
-                    return true;
-                }
-            }
+        CsvRecord record = records.readNext();
+        if (record == null) {
             return false;
-        } catch (CsvParseException exception) {
-            Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
-            throw new InvalidInputException(
-                    header.file() + ", after row " + rowNumber + ": malformed CSV: " + cause.getMessage(), exception);
         }
+        rowNumber = record.getStartingLineNumber();
+        fields = record.getFields();
+        return true;
     }
 
     /** An extra field usually comes from an unquoted decimal comma, which also shifts the fields before it. */
     private void checkFieldCount() {
-        int index = findValue(header.names().size());
-        if (index >= 0) {
-            throw new InvalidInputException(describeValue(String.valueOf(index + 1), fields.get(index))
-                    + ": the header has only " + header.names().size() + " columns");
-        }
-    }
-
-    /** Returns the index of the first field from {@code startIndex} that is not blank, or -1. */
-    private int findValue(int startIndex) {
-        for (int index = startIndex; index < fields.size(); index++) {
+        for (int index = header.names().size(); index < fields.size(); index++) {
             if (!fields.get(index).isBlank()) {
-                return index;
+                throw new InvalidInputException(describeValue(String.valueOf(index + 1), fields.get(index))
+                        + ": the header has only " + header.names().size() + " columns");
             }
         }
-        return -1;
     }
 
     private long parseTime(String column, String text) {

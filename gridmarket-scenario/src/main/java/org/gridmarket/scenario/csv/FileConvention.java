@@ -26,7 +26,7 @@ final class FileConvention<T> {
     }
 
     /** Returns the file's convention, or throws {@code ambiguityMessage} if the file shows none or several. */
-    T resolve(String ambiguityMessage) {
+    synchronized T resolve(String ambiguityMessage) {
         if (conventions == null) {
             conventions = scanFile();
         }

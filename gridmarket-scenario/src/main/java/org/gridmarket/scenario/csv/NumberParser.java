@@ -49,7 +49,7 @@ final class NumberParser {
     private static boolean isPlain(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if ((character < '0' || character > '9') && character != '.' && character != '-') {
+            if ((character < '0' || character > '9') && ".-+eE".indexOf(character) < 0) {
                 return false;
             }
         }

@@ -1,0 +1,126 @@
+package org.gridmarket.scenario.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.scenario.TestFiles.toMillis;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.TestFiles;
+import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.scenario.generator.ScenarioCalendar;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PriceImportTest {
+    private final List<String> notes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsEveryPeriodOfALongDayThatTheScenarioShares() {
+        Map<Long, Integer> prices = importPrices(writeDay("2024-10-27", 50), "2024-10-27", null);
+
+        assertThat(prices.values())
+                .containsExactlyElementsOf(IntStream.rangeClosed(1, 50)
+                        .map(period -> 100 * period)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void shiftsAShortDayByLocalTimeAndRepeatsIt() {
+        Map<Long, Integer> prices = importPrices(writeDay("2025-03-30", 46), "2027-01-12", LocalDate.of(2025, 3, 30));
+
+        assertThat(prices)
+                .containsEntry(toMillis("2027-01-12T18:00:00Z"), 3500)
+                .containsEntry(toMillis("2027-01-13T00:00:00Z"), 100);
+        assertThat(notes).last().asString().contains("repeat from 2025-03-30");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2025-03-29", "2025-03-31"})
+    void rejectsAPriceDateOutsideTheFile(LocalDate priceDate) {
+        assertThatThrownBy(() -> importPrices(writeDay("2025-03-30", 46), "2027-01-12", priceDate))
+                .hasMessageContaining("the file runs from 2025-03-30T00:00:00Z");
+    }
+
+    @Test
+    void rejectsAPeriodThatTheDayDoesNotHave() {
+        assertThatThrownBy(() -> readSeries(writeDay("2025-03-30", 48)))
+                .hasMessageContaining("row 48, field settlement_period, value '47'");
+    }
+
+    @Test
+    void readsBothElexonLayouts() {
+        PriceSeries winter =
+                readSeries(TestFiles.getPublicData("prices/elexon-system-prices_2024-10-01_2025-03-31.csv"));
+        PriceSeries summer = readSeries(TestFiles.getPublicData("prices/elexon-download_2025-06-29_2025-07-06.csv"));
+
+        assertThat(sortPrices(winter, "2024-09-30T23:00:00Z"))
+                .hasSize(8736)
+                .startsWith(-9500)
+                .endsWith(290_000)
+                .filteredOn(price -> price < 0)
+                .hasSize(317);
+        assertThat(sortPrices(summer, "2025-06-29T12:30:00Z"))
+                .hasSize(337)
+                .startsWith(-7391)
+                .endsWith(42_385);
+    }
+
+    private static List<Integer> sortPrices(PriceSeries series, String start) {
+        return LongStream.iterate(toMillis(start), series::coversTime, millis -> millis + BaseLoad.PERIOD_MILLIS)
+                .mapToObj(series::getPrice)
+                .sorted()
+                .toList();
+    }
+
+    /** Writes a day on which each period's price in pounds is its number. */
+    private Path writeDay(String date, int periodCount) {
+        String rows = IntStream.rangeClosed(1, periodCount)
+                .mapToObj(period -> date + "," + period + "," + period + "\n")
+                .collect(Collectors.joining());
+        return TestFiles.writeFile(directory, "prices.csv", "settlement_date,settlement_period,ssp\n" + rows);
+    }
+
+    private static PriceSeries readSeries(Path file) {
+        return PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE);
+    }
+
+    /** Returns the price by slot for a scenario of 50 half hours from local midnight. */
+    private Map<Long, Integer> importPrices(Path file, String scenarioDate, LocalDate priceDate) {
+        long startMillis = LocalDate.parse(scenarioDate)
+                .atStartOfDay(ScenarioCalendar.ZONE)
+                .toInstant()
+                .toEpochMilli();
+        List<BaseLoad> loads =
+                List.of(new BaseLoad(startMillis, 0), new BaseLoad(startMillis + 49 * BaseLoad.PERIOD_MILLIS, 0));
+        Network network = new Network(List.of(new NetworkNode("g1", null, NodeKind.GSP, 1000, 1000)));
+        Scenario scenario = new NetworkScenario(network, Map.of(), Map.of("g1", loads), List.of());
+        Map<Long, Integer> prices = new TreeMap<>();
+        for (TimedOperation entry : PriceImporter.buildSupply(readSeries(file), scenario, priceDate, notes::add)) {
+            for (SlotSupply slot : ((Operation.PublishSupply) entry.operation()).slots()) {
+                prices.put(slot.startMillis(), slot.tranches().get(0).price());
+            }
+        }
+        return prices;
+    }
+}

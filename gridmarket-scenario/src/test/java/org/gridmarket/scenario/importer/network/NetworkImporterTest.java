@@ -1,0 +1,154 @@
+package org.gridmarket.scenario.importer.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.TestFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NetworkImporterTest {
+    private static final NetworkImporter.Options OPTIONS =
+            new NetworkImporter.Options(1, 10, new BaseLoadOptions(1, 0, 0, null, null, null));
+
+    private final List<String> notes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "pandapower/mv_oberrhein.json, 2, 4, 37116",
+        "pandapower/mv_oberrhein_substations.json, 2, 4, 37116",
+        "pandapower/IEEE_European_LV_On_Peak_566.json, 1, 1, 57.358",
+        "simbench/1-LV-rural1--0-no_sw, 1, 4, 80",
+        "simbench/mv1.101-with-lv, 1, 8, 27990.1"
+    })
+    void matchesThePublishedFacts(String name, int expectedRootCount, int expectedFeederCount, double expectedLoadKw) {
+        Scenario scenario =
+                NetworkImporter.importNetwork(TestFiles.getPublicData("networks/" + name), OPTIONS, notes::add);
+        Network network = scenario.getNetwork();
+        long peakWatts = network.getNodes().stream()
+                .mapToLong(node -> findPeakWatts(scenario, node.id()))
+                .sum();
+        long deviceWatts = TestFiles.readDevices(scenario).stream()
+                .filter(device -> device.kind() != DeviceKind.BATTERY)
+                .mapToLong(Device::maxImportWatts)
+                .sum();
+
+        assertThat(network.getRoots()).hasSize(expectedRootCount);
+        assertThat(network.getNodes())
+                .filteredOn(node -> network.getAncestorIds(node.id()).size() == 2
+                        && !node.id().endsWith(" local"))
+                .hasSize(expectedFeederCount);
+        assertThat((peakWatts + deviceWatts) / 1000.0).isCloseTo(expectedLoadKw, within(0.05));
+        assertThat(notes).allMatch(note -> note.startsWith("base load alone"));
+    }
+
+    @Test
+    void findsTheTransformersFeedersAndDevicesOfSimBench() {
+        Scenario scenario = NetworkImporter.importNetwork(
+                TestFiles.getPublicData("networks/simbench/mv1.101-with-lv"), OPTIONS, notes::add);
+        List<NetworkNode> nodes = scenario.getNetwork().getNodes().stream()
+                .filter(node -> node.parentId() != null && !node.id().endsWith(" local"))
+                .toList();
+
+        assertThat(nodes.stream()
+                        .filter(node -> node.id().contains("Trafo"))
+                        .collect(Collectors.groupingBy(node -> node.importLimitWatts() / 1000, Collectors.counting())))
+                .isEqualTo(Map.of(50_000L, 1L, 160L, 36L, 250L, 37L, 400L, 17L));
+        assertThat(nodes)
+                .filteredOn(node -> node.parentId().startsWith("MV1.101-LV"))
+                .hasSize(385);
+        assertThat(TestFiles.readDevices(scenario).stream()
+                        .collect(Collectors.groupingBy(Device::kind, Collectors.counting())))
+                .containsEntry(DeviceKind.HEAT_PUMP, 810L)
+                .containsEntry(DeviceKind.EV, 848L);
+    }
+
+    @Test
+    void readsPandapowerByIndexAndRespectsOpenSwitches() throws IOException {
+        Path file = writePandapower(Map.of(
+                "bus", "{'columns':['vn_kv'],'index':[9,4,7],'data':[[20],[0.4],[0.4]]}",
+                "ext_grid", "{'columns':['bus'],'index':[0],'data':[[9]]}",
+                "trafo",
+                        "{'columns':['name','hv_bus','lv_bus','sn_mva','parallel'],'index':[0],'data':[['T',9,4,0.25,2]]}",
+                "line", "{'columns':['from_bus','to_bus','max_i_ka'],'index':[5],'data':[[4,7,0.1]]}",
+                "switch", "{'columns':['bus','element','et','closed'],'index':[0],'data':[[7,5,'l',false]]}",
+                "load", "{'columns':['bus','p_mw','scaling'],'index':[0,1],'data':[[4,0.1,0.5],[7,0.1,1]]}",
+                "storage", "{'columns':['bus','p_mw','sn_mva'],'index':[3],'data':[[4,0,0.01]]}"));
+
+        Scenario scenario = NetworkImporter.importNetwork(file, OPTIONS, notes::add);
+
+        assertThat(scenario.getNetwork().getNode("T"))
+                .isEqualTo(new NetworkNode("T", "ext_grid 0", NodeKind.FEEDER, 500_000, 500_000));
+        assertThat(scenario.getMarginWatts("T")).isEqualTo(50_000);
+        assertThat(findPeakWatts(scenario, "T")).isEqualTo(50_000);
+        assertThat(TestFiles.readDevices(scenario))
+                .containsExactly(new Device("storage 3", "bus 4", "T", DeviceKind.BATTERY, 10_000, 10_000));
+        assertThat(notes).containsExactly("'load 1' is on an island without a supply and is left out");
+    }
+
+    @Test
+    void namesAReferenceToAnUnknownBus() throws IOException {
+        Path file = writePandapower(Map.of(
+                "bus",
+                "{'columns':[],'index':[],'data':[]}",
+                "ext_grid",
+                "{'columns':['bus'],'index':[0],'data':[[9]]}"));
+
+        assertThatThrownBy(() -> NetworkImporter.importNetwork(file, OPTIONS, notes::add))
+                .hasMessageContaining("table ext_grid, row 0, field bus, value '9'");
+    }
+
+    @Test
+    void givesTheDevicesOfAnInteriorNodeALeafAndAveragesProfiles() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\n");
+        TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;a\n");
+        TestFiles.writeFile(
+                directory, "Load.csv", "id;node;profile;pLoad\ncar;a;HLS_A_11.0;0.011\nhouse;a;H0-A;0.004\n");
+        String rows = IntStream.range(0, 96)
+                .mapToObj(index -> "01.01.2016 " + LocalTime.MIDNIGHT.plusMinutes(15L * index) + ";" + index % 2 + "\n")
+                .collect(Collectors.joining());
+        BaseLoadOptions baseLoad = new BaseLoadOptions(
+                1, 1, 1, TestFiles.writeFile(directory, "profiles.csv", "time;H0-A_pload\n" + rows), null, null);
+
+        Scenario scenario =
+                NetworkImporter.importNetwork(directory, new NetworkImporter.Options(1, 10, baseLoad), notes::add);
+
+        assertThat(TestFiles.readDevices(scenario))
+                .containsExactly(new Device("car", "a", "grid local", DeviceKind.EV, 11_000, 0));
+        assertThat(scenario.getBaseLoad("grid local")).hasSize(48).allMatch(load -> load.watts() == 2000);
+    }
+
+    private Path writePandapower(Map<String, String> frames) throws IOException {
+        Map<String, Object> tables = new HashMap<>();
+        frames.forEach((name, frame) -> tables.put(name, Map.of("_object", frame.replace('\'', '"'))));
+        return TestFiles.writeFile(
+                directory, "network.json", new ObjectMapper().writeValueAsString(Map.of("_object", tables)));
+    }
+
+    private static long findPeakWatts(Scenario scenario, String nodeId) {
+        return scenario.getBaseLoad(nodeId).stream().mapToLong(BaseLoad::watts).reduce(0, Math::max);
+    }
+}
