@@ -30,7 +30,7 @@ public final class NetworkImporter {
      */
     public record Options(double powerFactor, int marginPercent, BaseLoadOptions baseLoad) {
         /** The margin comes from an AC power flow; see journal/network-reduction.md. */
-        public static final Options DEFAULTS = new Options(0.95, 5, BaseLoadOptions.DEFAULTS);
+        public static final Options DEFAULTS = new Options(0.95, 12, BaseLoadOptions.DEFAULTS);
 
         public Options {
             if (!(powerFactor >= 0.5 && powerFactor <= 1)) {

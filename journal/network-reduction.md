@@ -1,0 +1,43 @@
+# Reducing a network model to a capacity tree
+
+## Problem
+
+Markets need a tree of active-power limits. A model has thousands of lines, ratings in amperes and kVA, and perhaps
+loops. SimBench's MV1.101 with its low-voltage networks has 16,447 buses and 5,393 lines.
+
+## Which branches become markets
+
+| Option | Result |
+|---|---|
+| Every branch | Not built: about 5,500 markets for 2,286 devices |
+| Transformers and feeder heads only | Not built: it misses a weak line behind a strong one |
+| Those, and every line weaker than the node above it (chosen) | 495 nodes; the 8 MV and 385 LV feeders and 27,990.1 kW match the model |
+
+A loop is contracted to one node with its lowest rating. Opening it at its weakest branch looks conservative and is
+not, because that branch still carries flow.
+
+## The margin
+
+`tools/check_power_flow.py` rebuilds the network in power-grid-model 1.9.68. On SimBench's `1-LV-rural1` it reproduces
+the published voltages within 0.00001 pu. With the profiles of 2016-01-01, loads at 1 or 2 times their size overloaded
+nothing even without a margin, so they were tripled. Cells are `evening-peak` with seed 1 / seed 2, at power factor 0.95.
+
+| Margin | Branch half hours overloaded by schedules | Highest loading | Highest AC ÷ linear, import |
+|---|---|---|---|
+| 0% | 35 / 21 | 108.2% / 107.4% | 1.128 / 1.109 |
+| 5% | 27 / 24 | 106.4% / 105.2% | 1.132 / 1.139 |
+| 8% | 11 / 5 | 104.3% / 104.2% | 1.179 / 1.148 |
+| 10% | 2 / 3 | 104.4% / 104.2% | 1.140 / 1.137 |
+| **12%** | 1 / 1 | 104.4% / 104.3% | 1.144 / 1.158 |
+
+Base load alone reaches 108.3%. Every run served 100.0% of the energy. The default is 12%, the first whole percentage
+above 1 − 1 ÷ 1.128.
+
+## Wrong guesses and open points
+
+- The first default was 5%. That covers only the median ratio of 1.047.
+- No margin tried removes the last overload. Its cause was not traced.
+- In `export-congestion` with generation at 1.2 times and no margin, base load alone loads a line to 104.6%. Schedules
+  that respect every linear limit raised the highest loading to 104.9%, and added to an overload in 17 branch half hours.
+- Solar at its stored power overloaded 39 nodes with base load alone, by up to 2.8 times, on a January date. The default
+  is now a quarter of it, which leaves one.
