@@ -8,9 +8,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 
-/** A directory of intermediate files, deleted on close. */
+/** A directory of intermediate files, deleted on close or when the JVM shuts down. */
 public final class TemporaryDirectory implements AutoCloseable {
     private final Path path;
+    private final Thread shutdownHook = new Thread(this::deleteFiles, "temporary-directory-cleanup");
 
     /** Creates the directory inside {@code parent}, and {@code parent} if it is absent. */
     public TemporaryDirectory(Path parent) {
@@ -22,6 +23,7 @@ public final class TemporaryDirectory implements AutoCloseable {
         } catch (IOException exception) {
             throw new InvalidInputException("cannot write to the directory " + parent + ": " + exception, exception);
         }
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     public Path getPath() {
@@ -43,6 +45,15 @@ public final class TemporaryDirectory implements AutoCloseable {
 
     @Override
     public void close() {
+        deleteFiles();
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException exception) {
+            // The JVM is already shutting down, and the hook finds nothing to delete.
+        }
+    }
+
+    private synchronized void deleteFiles() {
         if (!Files.exists(path)) {
             return;
         }
