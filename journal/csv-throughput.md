@@ -5,21 +5,23 @@
 A simulated full-scale day has 5 minutes to read 20.4 million order rows and write about 200 million fill rows. A run
 and its replay must write the same bytes, although their events arrive in different orders.
 
-All figures are from a shared 32-core AMD EPYC machine with JDK 17, at a load average of 20 to 85. Wall times are noisy.
+All figures are from a shared 32-core AMD EPYC machine with JDK 17, at a load average of 20 to 110. Wall times are noisy.
 
 ## Orders
 
 `orders.csv` is read twice. The first pass finds a malformed row before anything is sent, and whether the file needs
 sorting. FastCSV splits the fields, which takes about a third of the profile.
 
-| Version | CPU of the calling thread per pass | Wall time per pass |
-|---|---|---|
-| One thread | 21 to 26 s | 25 to 58 s |
-| Fields converted in batches of 512 on the common pool (chosen) | 13 to 14 s | 26 to 64 s |
+| Rows | Version | CPU of the calling thread per pass | Wall time per pass |
+|---|---|---|---|
+| 20.4 million | One thread | 21 to 26 s | 25 to 58 s |
+| 20.4 million | The common pool converts fields, 4 batches of 512 rows ahead | 12 to 14 s | 26 to 64 s |
+| 5 million | One thread | 4.5 to 7.4 s | 4.7 to 7.6 s |
+| 5 million | 16 batches ahead, and the caller converts any that has not started (chosen) | 2.8 to 3.6 s | 3.6 to 8.9 s |
 
-The calling thread is the serial part, so the second version should finish sooner on idle cores. The overloaded machine
-did not show that, and it remains to be measured. Splitting the file at byte offsets would parallelize the rest, but a
-quoted field may contain a line break; it was not tried. Both passes and the setup fit a 1 GB heap.
+Each range covers six passes, run alternately. The second version was slower than the first, because the caller waited
+for pool threads. The chosen one halves the serial work, but its gain in wall time needs an idle machine to confirm.
+Splitting the file at byte offsets was not tried, because a quoted field may contain a line break.
 
 ## Fills
 

@@ -8,7 +8,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -38,11 +40,11 @@ final class OrdersFile implements Cursor<OrderRow> {
             "limit_price_per_mwh");
 
     private static final int BATCH_ROW_COUNT = 512;
-    private static final int MAX_PENDING_BATCHES = 4;
+    private static final int MAX_PENDING_BATCHES = 16;
 
     private record Batch(List<OrderRow> rows, List<String> refusals) {}
 
-    private final Queue<ForkJoinTask<Batch>> pendingBatches = new ArrayDeque<>();
+    private final Queue<FutureTask<Batch>> pendingBatches = new ArrayDeque<>();
     private Iterator<OrderRow> currentRows = Collections.emptyIterator();
     private final CsvTable table;
     private final Consumer<String> refusalHandler;
@@ -93,7 +95,7 @@ final class OrdersFile implements Cursor<OrderRow> {
             if (pendingBatches.isEmpty()) {
                 return null;
             }
-            Batch batch = pendingBatches.remove().join();
+            Batch batch = completeBatch(pendingBatches.remove());
             batch.refusals().forEach(refusalHandler);
             currentRows = batch.rows().iterator();
         }
@@ -111,7 +113,22 @@ final class OrdersFile implements Cursor<OrderRow> {
             if (rows == null) {
                 return;
             }
-            pendingBatches.add(ForkJoinTask.adapt(() -> parseBatch(rows)).fork());
+            FutureTask<Batch> task = new FutureTask<>(() -> parseBatch(rows));
+            pendingBatches.add(task);
+            ForkJoinPool.commonPool().execute(task);
+        }
+    }
+
+    /** Runs the task on this thread unless the pool has started it, so that a busy pool does not stall the reader. */
+    private static Batch completeBatch(FutureTask<Batch> task) {
+        task.run();
+        try {
+            return task.get();
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(exception);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while reading " + NAME, exception);
         }
     }
 
