@@ -10,6 +10,9 @@ import org.gridmarket.core.time.Horizon;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
 final class Matcher {
+    /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
+    private static final int MIN_REQUEST_SECONDS = 36;
+
     private final Book book;
     private final Trader trader;
 
@@ -159,12 +162,22 @@ final class Matcher {
     long computeRequestedWatts(int order, int slot) {
         long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
         long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        if (start >= end || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
             return 0;
+        }
+        // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.
+        long neededWh = orders.getUnfilledWh(order);
+        for (int fill = schedule.findFirstEndingAfter(start);
+                fill < schedule.size() && schedule.getStart(fill) < end;
+                fill++) {
+            if (schedule.getStart(fill) < start || schedule.getEnd(fill) > end) {
+                return 0;
+            }
+            neededWh += schedule.getSeconds(fill) < end - start ? 2 : 0;
         }
         int heldWatts = schedule.getPeakWatts(start, end);
         long completeWatts = Units.computePowerWatts(
-                Units.computeEnergyWh(heldWatts, end - start) + orders.getUnfilledWh(order), end - start);
+                Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
         return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
     }
 }

@@ -71,7 +71,7 @@ final class TargetPlanner {
         for (int index = 0; index < children.length; index++) {
             Child child = children[index];
             if (isSmallRise(child.getTarget(row), targets[index], deadbandPermille)
-                    && child.getTarget(row) >= child.getSummary(row, rationing ? Summary.FLOOR : Summary.BAND_POINTS)) {
+                    && child.getTarget(row) >= child.getDemandAtRank(row, rationing ? Integer.MAX_VALUE : 0)) {
                 targets[index] = child.getTarget(row);
             }
             spareWatts -= targets[index];
