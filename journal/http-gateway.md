@@ -26,7 +26,7 @@ Enrolling 10,000 devices in one request took 1.6 s cold and 0.15 to 0.2 s warm.
 
 Wrong guess: that sharing the client's device cache between tokens was harmless, since the shard checks every call. An
 aggregator got 403 for another's device if it was cached and 404 if not, because the lookup omitted devices outside the
-token's scope. A test that asked for one cached and one uncached device found it.
+token's scope. A test that asked for one cached and one uncached device found it. The lookup now reports them as forbidden.
 
 ## Streams: pull, not push
 
