@@ -50,6 +50,9 @@ final class StatusTable {
         if (!node.getReachable()) {
             return "unreachable";
         }
+        if (!node.getServing()) {
+            return node.getControlVersion() == 0 ? "starting, waits for the control state" : "starting";
+        }
         if (node.getControlVersion() < controlVersion) {
             return "up, at control version " + node.getControlVersion();
         }

@@ -5,7 +5,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -13,7 +12,6 @@ import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PeerRequest;
-import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +26,17 @@ final class ControlPeers {
     private final NodeTransport transport;
     private final ControlCache cache;
     private final Supplier<@Nullable ControlReplica> localReplica;
-    private final Supplier<Map<Integer, ReplicatedLog<?>>> localLogs;
+    private final Supplier<NodeStatus> localStatus;
 
     ControlPeers(
             NodeTransport transport,
             ControlCache cache,
             Supplier<@Nullable ControlReplica> localReplica,
-            Supplier<Map<Integer, ReplicatedLog<?>>> localLogs) {
+            Supplier<NodeStatus> localStatus) {
         this.transport = transport;
         this.cache = cache;
         this.localReplica = localReplica;
-        this.localLogs = localLogs;
+        this.localStatus = localStatus;
         transport.setRequestHandler(
                 ChannelType.CONTROL, (senderId, payload) -> handleRequest(PeerRequest.parseFrom(payload)));
     }
@@ -89,8 +87,7 @@ final class ControlPeers {
         return switch (request.getKindCase()) {
             case GET_STATUS ->
                 awaitNewerVersion(request)
-                        .thenApply(ignored -> StatusReports.describeNode(cache, localLogs.get())
-                                .toByteString());
+                        .thenApply(ignored -> localStatus.get().toByteString());
             case GET_UPDATE ->
                 cache.isPopulated()
                         ? respondWithUpdate(request, awaitNewerVersion(request))

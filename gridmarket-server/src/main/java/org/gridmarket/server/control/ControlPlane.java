@@ -41,6 +41,7 @@ public final class ControlPlane implements AutoCloseable {
     private final LeaderBalancer leaderBalancer;
     private final ExecutorService threads = Executors.newFixedThreadPool(2, new DefaultThreadFactory("control", true));
     private volatile @Nullable ControlReplica replica;
+    private volatile boolean serving;
 
     private interface Step {
         void run() throws InterruptedException;
@@ -57,7 +58,8 @@ public final class ControlPlane implements AutoCloseable {
         this.cache = cache;
         this.shardHost = shardHost;
         replicaFactory = () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache);
-        peers = new ControlPeers(transport, cache, () -> replica, this::getLocalLogs);
+        peers = new ControlPeers(
+                transport, cache, () -> replica, () -> StatusReports.describeNode(serving, cache, getLocalLogs()));
         leaderBalancer = new LeaderBalancer(nodeId, peers);
     }
 
@@ -68,6 +70,11 @@ public final class ControlPlane implements AutoCloseable {
         startAssignedReplicas();
         threads.execute(() -> repeatStep(follower::followChanges));
         threads.execute(() -> repeatStep(this::reconcileNode));
+    }
+
+    /** Records, for status reports, that the node accepts clients. */
+    public void markServing() {
+        serving = true;
     }
 
     ControlView getView() {

@@ -19,9 +19,10 @@ import org.gridmarket.replication.ReplicatedLog;
 final class StatusReports {
     private StatusReports() {}
 
-    static NodeStatus describeNode(ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
+    static NodeStatus describeNode(boolean serving, ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
         NodeStatus.Builder node = NodeStatus.newBuilder()
                 .setReachable(true)
+                .setServing(serving)
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
         logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())));
         return node.build();

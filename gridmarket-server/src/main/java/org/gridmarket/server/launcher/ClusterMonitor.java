@@ -18,9 +18,13 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Waits for a cluster to reach a state. A timeout throws {@link ClusterException} with what is still missing. */
 public final class ClusterMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMonitor.class);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(20);
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long CALL_POLL_INTERVAL_MILLIS = 10;
@@ -40,12 +44,12 @@ public final class ClusterMonitor {
                 ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance());
     }
 
-    /** Returns one line for each unreachable node and for each thing that a shard waits for. */
+    /** Returns one line for each node that does not serve and for each thing that a shard waits for. */
     public static List<String> listProblems(ClusterStatus status) {
         List<String> problems = new ArrayList<>();
         for (NodeStatus node : status.getNodesList()) {
-            if (!node.getReachable()) {
-                problems.add(node.getMember().getId() + " is unreachable");
+            if (!node.getServing()) {
+                problems.add(node.getMember().getId() + (node.getReachable() ? " is starting" : " is unreachable"));
             }
         }
         for (ShardStatus shard : status.getShardsList()) {
@@ -93,6 +97,7 @@ public final class ClusterMonitor {
     private <T> T pollUntilNoProblems(Supplier<CompletableFuture<T>> query, Function<T, List<String>> check)
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        long lastReportNanos = System.nanoTime();
         List<String> problems;
         do {
             try {
@@ -107,10 +112,18 @@ public final class ClusterMonitor {
                 }
                 problems = List.of(String.valueOf(exception.getMessage()));
             }
+            if (System.nanoTime() - lastReportNanos > REPORT_INTERVAL.toNanos()) {
+                lastReportNanos = System.nanoTime();
+                LOGGER.warn("Still waiting: {}", joinProblems(problems));
+            }
             Thread.sleep(POLL_INTERVAL_MILLIS);
         } while (System.nanoTime() - deadlineNanos < 0);
-        throw new ClusterException("the cluster is not ready after " + TIMEOUT.toSeconds() + " s: "
-                + problems.stream().limit(MAX_REPORTED_PROBLEMS).collect(Collectors.joining("; ")));
+        throw new ClusterException(
+                "the cluster is not ready after " + TIMEOUT.toSeconds() + " s: " + joinProblems(problems));
+    }
+
+    private static String joinProblems(List<String> problems) {
+        return problems.stream().limit(MAX_REPORTED_PROBLEMS).collect(Collectors.joining("; "));
     }
 
     private <T> T awaitCall(CompletableFuture<T> call) throws InterruptedException {

@@ -102,6 +102,7 @@ public final class Node {
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, shards, client);
         startHttpServer(client, shards);
+        control.markServing();
     }
 
     private NodeTransport startTransport(ControlCache cache) throws IOException {

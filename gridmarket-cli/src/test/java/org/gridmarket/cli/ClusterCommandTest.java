@@ -1,0 +1,186 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.gridmarket.cli.demo.DemoScenario;
+import org.gridmarket.client.ClusterFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the cluster commands with real node processes. */
+@Timeout(240)
+class ClusterCommandTest {
+    private static final String DEADLINE = "2030-01-16T07:00:00Z";
+
+    @TempDir
+    Path directory;
+
+    private Path scenario;
+    private Path data;
+
+    @BeforeEach
+    void copyScenario() throws IOException {
+        scenario = Files.createDirectory(directory.resolve("scenario"));
+        data = directory.resolve("cluster data");
+        for (String name : List.of("network.csv", "devices.csv", "supply.csv")) {
+            Files.copy(
+                    Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "small-network", name),
+                    scenario.resolve(name));
+        }
+    }
+
+    @AfterEach
+    void stopCluster() {
+        if (Files.exists(data)) {
+            runCommand(0, "cluster", "stop", "--data-directory", data);
+        }
+    }
+
+    @Test
+    void aDecisionSurvivesAKilledLeaderAnEmptiedDiskAndARestart() throws Exception {
+        assertThat(startCluster(0, 3)).contains("5 of 5 markets quote");
+        ClusterFile cluster = readClusterFile();
+        JsonNode decision = placeOrder(cluster, 0, "ev-1", DEADLINE);
+        assertThat(decision.path("status").asText()).isEqualTo("filled");
+
+        ClusterFile.Node node = cluster.nodes().get(0);
+        ProcessHandle process = ProcessHandle.of(node.pid()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().get();
+        assertThat(runCommand(1, "cluster", "status", "--data-directory", data)).contains("node-1 is unreachable");
+        assertThat(placeOrder(cluster, 1, "ev-1", DEADLINE)).isEqualTo(decision);
+
+        MoreFiles.deleteDirectoryContents(Path.of(node.dataDirectory()), RecursiveDeleteOption.ALLOW_INSECURE);
+        Process restarted = startProcess(node.command());
+        waitUntil(() -> readProcessOutput().contains("node-1 serves"));
+        assertThat(startCluster(0, 3)).contains("Resuming");
+        assertThat(readClusterFile().nodes().get(0).pid()).isEqualTo(restarted.pid());
+        assertThat(placeOrder(cluster, 0, "ev-1", DEADLINE)).isEqualTo(decision);
+
+        assertThat(startCluster(2, 6)).contains("has 3 nodes");
+        assertThat(runCommand(2, "demo", "--data-directory", data)).contains("not a demo");
+        stopCluster();
+        assertThat(restarted.waitFor()).isZero();
+        assertThat(runCommand(0, "audit", "--data-directory", data)).contains(" 1 decisions");
+
+        startCluster(0, 3);
+        assertThat(placeOrder(cluster, 2, "ev-1", DEADLINE)).isEqualTo(decision);
+    }
+
+    @Test
+    void badInputCreatesNothing() throws IOException {
+        assertThat(startCluster(2, 2)).contains("node count 2");
+        Path network = scenario.resolve("network.csv");
+        Files.writeString(
+                network,
+                Files.readString(network).replace("north,gsp", "north,south").replace("south,gsp", "south,north"));
+
+        assertThat(startCluster(2, 3)).contains("network.csv", "cycle");
+        assertThat(data).doesNotExist();
+    }
+
+    @Test
+    void theDemoFillsTheDocumentedOrderAndAuditsAfterASignal() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process demo = startProcess(List.of(
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "demo",
+                "--base-port=0",
+                "--data-directory=" + data));
+        try {
+            waitUntil(() -> readProcessOutput().contains("substations") || !demo.isAlive());
+            assertThat(demo.isAlive()).as(readProcessOutput()).isTrue();
+            JsonNode decision =
+                    placeOrder(readClusterFile(), 0, DemoScenario.IDLE_DEVICE_ID, DemoScenario.NEXT_MORNING.toString());
+            assertThat(decision.path("status").asText()).isEqualTo("filled");
+        } finally {
+            demo.destroy();
+            demo.waitFor();
+        }
+        assertThat(readProcessOutput()).contains("Audit passed");
+        assertThat(demo.exitValue()).isZero();
+    }
+
+    private String startCluster(int expectedExitCode, int nodeCount) {
+        return runCommand(
+                expectedExitCode,
+                "cluster",
+                "start",
+                "--nodes=" + nodeCount,
+                "--scenario=" + scenario,
+                "--data-directory=" + data,
+                "--base-port=0",
+                "--jvm-option=-Xmx256m",
+                "--jvm-option=-XX:TieredStopAtLevel=1");
+    }
+
+    private ClusterFile readClusterFile() {
+        return ClusterFile.read(data.resolve(ClusterFile.FILE_NAME));
+    }
+
+    private Process startProcess(List<String> command) throws IOException {
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("output").toFile())
+                .start();
+    }
+
+    private String readProcessOutput() throws IOException {
+        return Files.readString(directory.resolve("output"));
+    }
+
+    private static JsonNode placeOrder(ClusterFile cluster, int nodeIndex, String deviceId, String deadline)
+            throws IOException, InterruptedException {
+        String body = """
+                {"sequence": 1, "action": "place", "orderId": "tonight", "side": "buy", "energyKwh": 30,
+                 "deadline": "%s", "maxPowerKw": 7, "serviceLevel": "silver"}""".formatted(deadline);
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.nodes().get(nodeIndex).httpUrl() + "/v1/devices/" + deviceId + "/commands"))
+                .header("Authorization", "Bearer " + cluster.operatorToken())
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        HttpResponse<String> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return new ObjectMapper().readTree(response.body());
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(50);
+        }
+    }
+
+    private static String runCommand(int expectedExitCode, Object... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        int exitCode = Main.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+        assertThat(exitCode).as("%s", output).isEqualTo(expectedExitCode);
+        return output.toString();
+    }
+}

@@ -1,0 +1,58 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.gridmarket.client.CommandRequest;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.clock.ClockDefinition;
+
+/** The scenario and the calls that the cluster tests share. */
+final class TestClusters {
+    static final Scenario SCENARIO =
+            Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "small-network"));
+    static final ClockDefinition CLOCK = new ClockDefinition(true, SCENARIO.getStartMillis(), 1);
+
+    private TestClusters() {}
+
+    static LocalClusterOptions createOptions(Path directory) {
+        return LocalClusterOptions.create(directory).withClock(CLOCK).withMode(LocalClusterOptions.Mode.IN_PROCESS);
+    }
+
+    static CommandResult placeOrder(GridClient client, String deviceId, String feederId, String orderId) {
+        OrderTerms terms = new OrderTerms(
+                Side.BUY,
+                1000,
+                CLOCK.startMillis(),
+                SCENARIO.getEndMillis(),
+                2000,
+                ServiceLevel.GOLD,
+                OrderTerms.NO_LIMIT_PRICE);
+        return client.submitNext(CommandRequest.place(deviceId, orderId, terms), feederId)
+                .join();
+    }
+
+    static void assertDecided(CommandResult result) {
+        assertThat(result).isInstanceOf(CommandResult.Decided.class);
+    }
+
+    static GridClient createToken(GridClient operator, TokenScope.Builder scope) {
+        return operator.withToken(Futures.await(operator.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope.build()))
+                .getSecret());
+    }
+
+    static void revokeToken(GridClient operator, String name) {
+        Futures.await(operator.callAnyNode(
+                ControlGrpc.getRevokeTokenMethod(),
+                RevokeTokenRequest.newBuilder().setName(name).build()));
+    }
+}
