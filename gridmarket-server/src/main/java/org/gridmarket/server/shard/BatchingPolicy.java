@@ -1,6 +1,7 @@
 package org.gridmarket.server.shard;
 
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.market.MarketShard;
 
 /**
  * Chooses how often a leader proposes an entry and how many commands the entry holds. It is not thread-safe.
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 final class BatchingPolicy {
     static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
     private static final int IN_FLIGHT_BUDGET_COUNT = 3;
     private static final int MIN_COMMANDS_PER_ENTRY = 64;
     private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
@@ -23,6 +25,8 @@ final class BatchingPolicy {
 
     private double recentInputCount;
     private long lastInputNanos;
+    private long lastTickCostNanos;
+    private long sustainedTickCostNanos;
 
     // The initial figures assume code that has not been compiled yet.
     private double recentCommandCount = 1000;
@@ -38,6 +42,17 @@ final class BatchingPolicy {
     void recordCost(int commandCount, long applyNanos) {
         recentCommandCount = recentCommandCount * COST_DECAY + commandCount;
         recentApplyNanos = recentApplyNanos * COST_DECAY + applyNanos;
+    }
+
+    /** Records the time that a tick took. One slow tick, as in a garbage collection, does not delay the next. */
+    void recordTickCost(long applyNanos) {
+        sustainedTickCostNanos = Math.min(lastTickCostNanos, applyNanos);
+        lastTickCostNanos = applyNanos;
+    }
+
+    /** Returns 250 ms, or more if ticks would otherwise take over two thirds of the apply thread and queue up. */
+    long getTickIntervalNanos() {
+        return Math.max(TICK_NANOS, sustainedTickCostNanos * 3 / 2);
     }
 
     /** Returns the least time between two entries that are not full. */

@@ -116,6 +116,7 @@ public final class EntryApplier {
         }
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
         entry.getOperationBatchesList().forEach(batch -> operationResults.add(applyOperations(batch)));
+        long tickStartNanos = System.nanoTime();
         boolean isTick = entry.getTick() && guard.admitNext();
         if (isTick) {
             markets.tick();
@@ -129,7 +130,13 @@ public final class EntryApplier {
         boolean isCheckpoint = isTick && tickCount % TICKS_PER_CHECKPOINT == 0;
         StateHash stateHash = isCheckpoint ? computeStateHash(index) : null;
         return new EntryOutcome(
-                output.getRecords(), output.getMessages(), operationResults, batchOutcomes, stateHash, commandNanos);
+                output.getRecords(),
+                output.getMessages(),
+                operationResults,
+                batchOutcomes,
+                stateHash,
+                commandStartNanos - tickStartNanos,
+                commandNanos);
     }
 
     private ApplyOperationsResponse applyOperations(OperationBatch batch) {

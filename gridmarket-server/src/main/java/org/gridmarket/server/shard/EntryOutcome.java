@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records the new history records, valid until the next entry
  * @param stateHash the hash after this entry, if the entry is a checkpoint
- * @param commandNanos the real time that the commands took, which sizes later entries and never enters the state
+ * @param tickNanos the real time that the tick took, which paces later entries and never enters the state
+ * @param commandNanos the same for the commands
  */
 public record EntryOutcome(
         RecordBuffer records,
@@ -20,6 +21,7 @@ public record EntryOutcome(
         List<ApplyOperationsResponse> operationResults,
         List<BatchOutcome> batchOutcomes,
         @Nullable StateHash stateHash,
+        long tickNanos,
         long commandNanos) {
 
     public int getCommandCount() {

@@ -28,7 +28,7 @@ public final class Proposal {
     }
 
     void complete(EntryOutcome outcome) {
-        sequencer.onApplied(this, outcome.commandNanos());
+        sequencer.onApplied(this, outcome);
         for (int index = 0; index < operationResults.size(); index++) {
             operationResults.get(index).complete(outcome.operationResults().get(index));
         }

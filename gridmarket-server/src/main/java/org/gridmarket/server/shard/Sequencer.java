@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sequencer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
+
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_ENTRIES_IN_FLIGHT = 8;
@@ -116,9 +115,12 @@ final class Sequencer {
         submissions.forEach(submission -> submission.outcome().completeExceptionally(cause));
     }
 
-    synchronized void onApplied(Proposal proposal, long commandNanos) {
+    synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
+        if (proposal.entry.getTick()) {
+            policy.recordTickCost(outcome.tickNanos());
+        }
         if (proposal.commandCount > 0) {
-            policy.recordCost(proposal.commandCount, commandNanos);
+            policy.recordCost(proposal.commandCount, outcome.commandNanos());
         }
         countInFlight(proposal, -1);
     }
@@ -147,9 +149,7 @@ final class Sequencer {
     }
 
     private int getCommandLimit() {
-        return inFlightEntryCount >= MAX_ENTRIES_IN_FLIGHT
-                ? 0
-                : Math.min(policy.getEntryCommandLimit(), policy.getInFlightCommandLimit() - inFlightCommandCount);
+        return Math.min(policy.getEntryCommandLimit(), policy.getInFlightCommandLimit() - inFlightCommandCount);
     }
 
     private long getOperationByteLimit() {
@@ -220,7 +220,7 @@ final class Sequencer {
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));
         if (nowNanos >= nextTickNanos) {
             entry.setTick(true);
-            nextTickNanos = nowNanos + TICK_NANOS;
+            nextTickNanos = nowNanos + policy.getTickIntervalNanos();
         }
         if (unloggedHash != null) {
             entry.setStateHash(unloggedHash);

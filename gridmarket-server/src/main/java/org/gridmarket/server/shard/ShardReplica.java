@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** One node's replica of one shard. It connects the replicated log to the markets, and is thread-safe. */
 public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+    private static final long SLOW_ENTRY_MILLIS = 500;
 
     private final int shardId;
     private final ShardDirectory directory;
@@ -178,9 +180,23 @@ public final class ShardReplica {
             if (currentLeader != null) {
                 currentLeader.publish(index, entry, outcome);
             }
+            recordLoad(index, outcome, System.nanoTime() - startNanos);
+        }
+
+        private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
             entryCount.increment();
             commandCount.add(outcome.getCommandCount());
-            applyNanos.add(System.nanoTime() - startNanos);
+            applyNanos.add(elapsedNanos);
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
+            if (elapsedMillis > SLOW_ENTRY_MILLIS) {
+                LOGGER.warn(
+                        "Entry {} of shard {} took {} ms, of which {} ms for {} commands",
+                        index,
+                        shardId,
+                        elapsedMillis,
+                        TimeUnit.NANOSECONDS.toMillis(outcome.commandNanos()),
+                        outcome.getCommandCount());
+            }
         }
 
         /** An exception from here makes the log restore the last snapshot and apply the entries after it again. */

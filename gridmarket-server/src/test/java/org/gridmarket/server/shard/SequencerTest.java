@@ -72,6 +72,18 @@ class SequencerTest {
     }
 
     @Test
+    void spacesOutTicksThatTakeLongerThanTheirInterval() {
+        log.tickCostMillis = 300;
+        runLoad(10_000, 4);
+        maxLatencyMillis.clear();
+        log.maxQuoteAgeMillis = 0;
+        runLoad(20_000, 4);
+
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(400);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(1000);
+    }
+
+    @Test
     void failsQueuedBatchesWhenStopped() {
         CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
         sequencer.offerCommands("single", ScopedCommandBatch.getDefaultInstance(), 1, outcome);
@@ -137,6 +149,7 @@ class SequencerTest {
         private long tickMillis = time.getMonotonicMillis();
         private long maxQuoteAgeMillis;
         private int entryCount;
+        private long tickCostMillis;
 
         @Override
         public OptionalLong findMarketMillis() {
@@ -146,9 +159,16 @@ class SequencerTest {
         @Override
         public void append(Proposal proposal) {
             long committedNanos = time.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(COMMIT_MILLIS - 1);
-            busyUntilNanos = Math.max(busyUntilNanos, committedNanos) + 1 + proposal.commandCount * COMMAND_NANOS;
+            busyUntilNanos = Math.max(busyUntilNanos, committedNanos)
+                    + 1
+                    + getTickNanos(proposal)
+                    + proposal.commandCount * COMMAND_NANOS;
             proposalsByAppliedNanos.put(busyUntilNanos, proposal);
             entryCount++;
+        }
+
+        private long getTickNanos(Proposal proposal) {
+            return proposal.entry.getTick() ? TimeUnit.MILLISECONDS.toNanos(tickCostMillis) : 0;
         }
 
         void applyDueEntries() {
@@ -158,7 +178,13 @@ class SequencerTest {
                 tickMillis = proposal.entry.getTick() ? proposal.entry.getMonotonicMillis() : tickMillis;
                 List<BatchOutcome> outcomes = Collections.nCopies(proposal.entry.getCommandBatchesCount(), null);
                 proposal.complete(new EntryOutcome(
-                        null, List.of(), List.of(), outcomes, null, proposal.commandCount * COMMAND_NANOS));
+                        null,
+                        List.of(),
+                        List.of(),
+                        outcomes,
+                        null,
+                        getTickNanos(proposal),
+                        proposal.commandCount * COMMAND_NANOS));
             }
         }
     }

@@ -1,0 +1,51 @@
+# Batching and admission
+
+## Problem
+
+A log entry costs messages (about 250 µs each) and fsyncs (about 1 ms each) whatever its size, so entries must be large
+under load. But a tick that waits behind large entries lets quotes age, and a single command on an idle shard should not
+wait for a batch.
+
+## Choice
+
+- The interval between entries is `20 ms × rate / (rate + 3,000/s)`.
+- Entries are sized by measured apply time, not by count: 40 ms each and 120 ms in flight. A fixed count would be wrong
+  for either cold or compiled code.
+- Each token has a queue, served by start-time fair queueing. A queue per stream would let a client raise its share by
+  opening streams. There is no rate limit, because one would refuse a herd that the shard can serve.
+- A batch's outcome is a range of history positions, plus the few commands without a decision. Another thread reads the
+  range back from the page cache. Live delivery, catch-up and slow readers thus share one path.
+
+`SequencerTest` drives the real sequencer on virtual time, against a model log that applies 50,000 commands a second.
+These figures are from that model:
+
+| Load | Entries a second | Worst latency | Oldest quote | Refused batches |
+|---|---|---|---|---|
+| 4,000/s, then 40,000/s for 10 s | 56 | 36 ms | | 0 |
+| 500,000/s for 10 s from one token | | 4,757 ms; 123 ms for another token | 363 ms | 85%, none of the other token's |
+
+## Wrong guess: that a tick is cheap
+
+Ticks first had absolute priority every 250 ms. A benchmark with 333,000 devices per shard, on a heavily loaded machine,
+logged entries that took 500 to 790 ms outside their commands, and had a p99 of 4.8 s. In a profile of a smaller run's
+audit, ticks were 78% of the samples and commands 10%. Ticks that outlast their interval fill the pipeline. The model,
+with 300 ms ticks and 4,000 commands a second:
+
+| Tick interval | Worst latency | Oldest quote |
+|---|---|---|
+| Always 250 ms | No command decided in 20 s | 5,100 ms |
+| At least 1.5 times the cheaper of the last two ticks: chosen | 305 ms | 753 ms |
+
+This bounds the damage. It does not make ticks cheaper, and the benchmark was not repeated with it.
+
+## Cost per command
+
+One thread, 32 devices, 1,024 amendments per entry, three alternating runs on a loaded AMD EPYC machine, JDK 17:
+
+| Path | ns per command |
+|---|---|
+| The markets alone | 696, 1,080, 759 |
+| With decoding, event encoding, checksums and the state hash | 1,536, 1,753, 1,502 |
+| With the write to the history file too | 1,502, 1,458, 1,846 |
+
+Applying an entry adds about 0.75 µs per command. The file write is lost in the noise.

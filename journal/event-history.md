@@ -1,0 +1,40 @@
+# Event history
+
+## Problem
+
+A repeated command must get its first decision, and a device's events must be readable from any sequence. The budget of
+500 bytes per device leaves no room for an index or for stored decisions.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The last decision of each device, in memory | Not built. It answers only the last command, and clients pipeline |
+| A key-value store by device and sequence | Not built. An insert per command, plus compaction, in a budget of 6.6 µs |
+| One append-only file in which each event links to the device's previous one | Chosen: 8 bytes of state per device |
+
+A run with 12.75 million events stored about 75 bytes per event, of which 16 are the record header.
+
+## Walking the chain
+
+A backward chain makes forward paging quadratic, and likewise the repeats of a busy device after a failover. Skip links
+would need more state per device, or a disk read on the apply thread. The reader instead caches the position of every
+16th event that it passes. One device with 64,000 events, three runs on a loaded machine:
+
+| | Without the cache | With it |
+|---|---|---|
+| Read all events in pages of 1,000 | 3,366, 2,677, 3,186 ms | 698, 615, 415 ms |
+| Repeat the last 2,000 commands | 3,277, 2,636, 2,984 ms | 154, 65, 78 ms |
+
+## What else it holds
+
+The first design stored only events and settled slots. An audit that starts at a snapshot then knows neither the network
+nor the limits, because they were in deleted log entries, and taking them from the snapshot would trust the engine. So
+the history also holds operations, except enrolments.
+
+A subscriber chooses its start position, so a checksum failure there does not prove damage. Treating it as damage would
+let any client make a replica discard its data. The reader first checks the segment from its start.
+
+## Open
+
+Nothing deletes old segments. At 75 bytes an event, 20 million events a day add 1.5 GB a day to one set of replicas.
