@@ -109,7 +109,8 @@ final class ProgressChecker {
                 headroomWatts < MIN_USABLE_WATTS
                         || !canUsePower(device, order, slot)
                         || !acceptsEnergyPrice(device.device(), order.terms(), slot)
-                        || recordLimitation(KnownLimitation.FILL_ACROSS_WINDOW_EDGE, hasFillOutsideWindow(order, slot)),
+                        || recordLimitation(KnownLimitation.FILL_ACROSS_WINDOW_EDGE, hasFillOutsideWindow(order, slot))
+                        || recordLimitation(KnownLimitation.CURTAILMENT_DEADLOCK, isDeadlocked(slot)),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
     }
@@ -129,10 +130,13 @@ final class ProgressChecker {
     }
 
     private boolean hasDeadlockedSlot() {
-        List<String> marketIds = grid.listMarketIds();
         return IntStream.range(0, grid.getMarket(RandomWorkload.ROOT_ID).slots().size())
-                .anyMatch(slot -> marketIds.stream().anyMatch(id -> hasExcess(id, slot))
-                        && marketIds.stream().anyMatch(id -> isFullInBothDirections(id, slot)));
+                .anyMatch(this::isDeadlocked);
+    }
+
+    private boolean isDeadlocked(int slot) {
+        return grid.listMarketIds().stream().anyMatch(id -> hasExcess(id, slot))
+                && grid.listMarketIds().stream().anyMatch(id -> isFullInBothDirections(id, slot));
     }
 
     private boolean hasExcess(String marketId, int slot) {

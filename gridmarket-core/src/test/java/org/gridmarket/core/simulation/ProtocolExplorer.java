@@ -19,7 +19,7 @@ import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 
 /**
- * Visits, breadth first, every interleaving of ticks, deliveries and a few external inputs, up to a number of steps.
+ * Visits, breadth first, every interleaving of ticks, deliveries and a few external inputs.
  * All trades must cover the whole of slot 0.
  *
  * <p>A message stays deliverable until a delivery would change nothing, which covers loss, duplication, delay and
@@ -72,7 +72,8 @@ final class ProtocolExplorer {
         externalInputs.forEach(external -> externalInputsById.put(automaton.internInput(external.input()), external));
     }
 
-    Result exploreStates(int maxDepth) {
+    /** Stops after the depth at which the search has passed {@code maxStateCount}, if it is not complete by then. */
+    Result exploreStates(int maxStateCount) {
         int[] initialIds = IntStream.concat(
                         grid.getShards().stream().mapToInt(shard -> automaton.internInitialState(shard.getEngine())),
                         externalInputsById.keySet().stream().mapToInt(id -> id))
@@ -81,7 +82,7 @@ final class ProtocolExplorer {
         visitedStates.addAll(frontier);
         int quiescentCount = 0;
         int depth = 0;
-        for (; depth < maxDepth && !frontier.isEmpty(); depth++) {
+        for (; visitedStates.size() < maxStateCount && !frontier.isEmpty(); depth++) {
             List<GlobalState> nextFrontier = new ArrayList<>();
             for (GlobalState state : frontier) {
                 List<GlobalState> successors = listSuccessors(state);

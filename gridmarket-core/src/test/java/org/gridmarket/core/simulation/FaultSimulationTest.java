@@ -1,0 +1,70 @@
+package org.gridmarket.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.order.EventType;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs {@link FaultSimulation} for a range of seeds. To choose the range, or to repeat one failing seed:
+ *
+ * <pre>
+ * mvn -pl gridmarket-core test -Dtest=FaultSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
+ * </pre>
+ */
+class FaultSimulationTest {
+    @Test
+    void invariantsHoldForEverySeed() throws Exception {
+        long firstSeed = Long.getLong("firstSeed", 1);
+        long seedCount = Long.getLong("seedCount", 300);
+        Map<Long, Throwable> failuresBySeed = new ConcurrentSkipListMap<>();
+        Map<EventType, Long> eventCounts = new ConcurrentSkipListMap<>();
+        Map<KnownLimitation, Long> seedCountsByLimitation = new ConcurrentSkipListMap<>();
+        LongConsumer runSeed = seed -> {
+            try {
+                FaultSimulation simulation = new FaultSimulation(seed);
+                simulation.runSteps().forEach(limitation -> seedCountsByLimitation.merge(limitation, 1L, Long::sum));
+                simulation.getGrid().getEvents().forEach(event -> eventCounts.merge(event.type(), 1L, Long::sum));
+            } catch (AssertionError | RuntimeException failure) {
+                failuresBySeed.put(seed, failure);
+            }
+        };
+        ForkJoinPool pool = new ForkJoinPool(Integer.getInteger("threadCount", 2));
+        pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
+                        .parallel()
+                        .forEach(runSeed))
+                .get();
+        pool.shutdown();
+
+        System.out.println(seedCount + " seeds, events: " + eventCounts + ", limitations: " + seedCountsByLimitation);
+        failuresBySeed.forEach((seed, failure) -> System.out.println("seed " + seed + ": " + failure));
+        failuresBySeed.entrySet().stream().findFirst().ifPresent(first -> {
+            throw new AssertionError(
+                    failuresBySeed.size() + " seeds failed; the first is seed " + first.getKey() + ": "
+                            + first.getValue().getMessage(),
+                    first.getValue());
+        });
+        if (seedCount >= 300) {
+            assertThat(seedCountsByLimitation.values()).allMatch(count -> count < seedCount * 3 / 100);
+            assertThat(eventCounts).as("event types that the workload reaches").containsOnlyKeys(EventType.values());
+        }
+    }
+
+    @Test
+    void sameSeedGivesSameEvents() {
+        assertThat(simulateEvents(1)).isEqualTo(simulateEvents(1)).isNotEqualTo(simulateEvents(2));
+    }
+
+    private static List<RecordedEvent> simulateEvents(long seed) {
+        FaultSimulation simulation = new FaultSimulation(seed);
+        simulation.runSteps();
+        return simulation.getGrid().getEvents();
+    }
+}
