@@ -68,3 +68,9 @@ check_run.py S O --grace-ms $((5000 * X))
 The checker's grace is 5 s of real time, which at these speeds is 33 and 83 minutes of market time. These runs therefore say
 little about how fast a derating or a cancel takes effect. The Trondheim lag matches the fleet's own start on the busy machine:
 its first fill came 10.6 s after `cluster start` returned.
+
+## A million live devices
+
+Three nodes, `evening-peak` at scale 0.25 from 18:00 to 18:30 at speed 10, with a wind drop and a herd: 2,320,034 commands, no
+refusal, and a clean `audit` by the build that wrote the logs. A later build with changed market rules reported 1,188
+violations on the same logs, because it replays them with its own rules. Audit with the build that wrote the data.

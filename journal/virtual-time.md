@@ -44,3 +44,18 @@ At speed 120 ticks were still 84% of the profile: serving queues 31%, rebuilding
 - Shards run ahead of each other freely, with at most 256 batches of 4,096 rows in flight. Fills are sorted on disk afterwards.
 - Statistics are integer sums, so their order does not matter. Ratios are printed from `BigDecimal`, never from a `double`.
 - Node flows are summed in joules. Each change rounds its energy to whole Wh, so a sum of Wh could put a full node over its limit.
+
+## Full size
+
+The five-minute target is not shown. Both attempts ran on a machine with a load average near 100 and were stopped.
+
+| Engine | CPU used | Market time covered |
+|---|---|---|
+| ce437fc | 987 s | 20 to 30% |
+| 004b6b7 | 1,412 s | 30 to 40% |
+
+The budget is 2,400 s of CPU. The first attempt's profile: ticks 73% (serving queues 27%, curves 17%, summaries and signals
+14%), commands 11%, the reading thread 12%. The full network with only 10,000 devices took 191 s of CPU, so that much is the
+cost of the markets alone; its report was 72 kB.
+
+At scale 0.025, all four files were byte-identical between JDK 17 with two busy threads and JDK 25 with one.
