@@ -26,7 +26,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
     private static final String SETTINGS_FILE_NAME = "node.json";
     private static final String INITIAL_STATE_FILE_NAME = "initial-state.txtpb";
 
-    /** Chosen for one core and 4 GiB; journal/node-process.md has the measurements. */
+    /** For one core and 4 GiB; journal/node-process.md compares the collectors. */
     private static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=70",

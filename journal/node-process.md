@@ -1,0 +1,48 @@
+# The node process
+
+## Who may create an empty replica
+
+A node that bootstraps whenever its disk is empty loses acknowledged data.
+
+| Option | Flaw |
+|---|---|
+| A `--bootstrap` flag | It stays in a service definition |
+| A one-time marker in the bundle | It returns when the bundle is deployed again |
+| **Creation formats the replicas offline** | The data directory must be copied with the bundle |
+
+With the last option a node has no bootstrap path. A bundle that is deployed again is an old disk, which the rejoin gate
+already handles.
+
+## Finding and stopping a node
+
+A stored process id is stale once something else restarts the node, and may be reused. A node therefore writes its id into
+the file that it locks, and `cluster stop` signals it only while the lock is held.
+
+`cluster start` first waited only for healthy shards. Replicas start before the HTTP listener, so it could have returned before
+a slow node served. A node now reports when its ports are open.
+
+## The collector
+
+`bench`, three nodes, 1 million devices, 10,000 commands/s for 40 s, seed 5, `-XX:MaxRAM=4g -XX:ActiveProcessorCount=1`,
+a 96 MiB young generation, JDK 17. Each node had two cores of a machine with a load average above 110. One run each,
+including the load; ranges are over the nodes.
+
+| Options | Young pauses, their CPU | Full pauses, their CPU | Most CPU in one pause | p99 |
+|---|---|---|---|---|
+| Serial, minimal initial heap | 87 to 89, 2.4 to 3.0 s | 6 to 7, 0.6 to 0.9 s | 260 ms | 158 ms |
+| Serial, `-Xms1g -XX:MaxTenuringThreshold=1` | 86 to 87, 3.1 to 3.5 s | 1, 0.2 s | 220 ms | 145 ms |
+| G1 | 80 to 84, 2.0 to 2.8 s | None | 250 ms | 121 ms |
+
+The machine was too busy for the latencies to decide anything, and G1's concurrent work, which is not in the table, had a second
+core. The default remains the serial collector, which has no concurrent threads to share one core with. The heap starts small
+so that many nodes fit on one machine. This is not settled: repeat it on an idle core.
+
+Wrong guess: that a heap of flat arrays would make full collections negligible. The longest took 160 to 260 ms of CPU with
+about 400 MB live, which is over the latency target.
+
+## The demo's scenario
+
+On plain `evening-peak`, the example silver order got none of its 30 kWh at once: a new market that expects a shortage books
+little before the gate. With `advance_share_gain` at 0 it got 29.1 kWh, but the supply point did not bind in the first 40 s.
+With night limits at 160% it filled. With evening limits above the feeders at 92% the supply point still did not bind, at 86% it
+did after about 15 s, and at 80% from the first row.
