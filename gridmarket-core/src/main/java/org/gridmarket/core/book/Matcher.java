@@ -176,8 +176,8 @@ final class Matcher {
             neededWh += schedule.getSeconds(fill) < end - start ? 2 : 0;
         }
         int heldWatts = schedule.getPeakWatts(start, end);
-        long completeWatts = Units.computePowerWatts(
-                Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
+        long completeWatts =
+                Units.computePowerWatts(Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
         return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
     }
 }

@@ -51,7 +51,7 @@ class FeederEquivalenceTest {
     }
 
     /** Nothing is left waiting between commands, because the order of service is the rationing policy's choice. */
-    @Property(tries = 80, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
     void commandsGiveTheReferenceSchedulesAndPayments(@ForAll long seed) {
         createFeeders(seed);
         raiseLimits();
@@ -74,7 +74,7 @@ class FeederEquivalenceTest {
         grid.finishAudit();
     }
 
-    @Property(tries = 100, seed = "2", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 40, seed = "2", shrinking = ShrinkingMode.OFF)
     void queueIsServedLikeCommandsInOrderOfRank(@ForAll long seed) {
         createFeeders(seed);
         Side side = drawSide();

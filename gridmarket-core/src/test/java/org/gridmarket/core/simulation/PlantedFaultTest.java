@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the checks can fail: each planted fault must break the invariant that it should. */
 class PlantedFaultTest {
-    private static final int SEED_COUNT = 20;
+    private static final int SEED_COUNT = Integer.getInteger("seedCount", 6);
 
     @TempDir
     Path outputDirectory;

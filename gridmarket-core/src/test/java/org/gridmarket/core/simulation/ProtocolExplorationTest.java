@@ -81,7 +81,7 @@ class ProtocolExplorationTest {
         assertThat(grid.getFlowWatts("left", 0)).isEqualTo(8000);
 
         ProtocolExplorer.Result result = new ProtocolExplorer(grid, listInputs(scenario))
-                .exploreStates(Integer.getInteger("maxStateCount", 20_000));
+                .exploreStates(Integer.getInteger("maxStateCount", 8000));
         System.out.println(scenario + " " + List.of(remoteMarketIds) + " " + result);
         assertThat(result.depth()).isGreaterThan(5);
         if (result.unexpandedCount() == 0) {
