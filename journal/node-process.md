@@ -45,4 +45,4 @@ about 400 MB live, which is over the latency target.
 On plain `evening-peak`, the example silver order got none of its 30 kWh at once: a new market that expects a shortage books
 little before the gate. With `advance_share_gain` at 0 it got 29.1 kWh, but the supply point did not bind in the first 40 s.
 With night limits at 160% it filled. With evening limits above the feeders at 92% the supply point still did not bind, at 86% it
-did after about 15 s, and at 80% from the first row.
+did after about 15 s, and at 80% within 6 s.
