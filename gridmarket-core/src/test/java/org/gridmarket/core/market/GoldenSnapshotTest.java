@@ -1,0 +1,114 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.START_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.RecordingOutput;
+import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.view.DeviceDetail;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Guards the stored format with a snapshot that an earlier build wrote. A failure means that a layout has changed: raise
+ * {@link Codec#FORMAT_VERSION} and keep reading version 1. Only while no release has written version 1, regenerate:
+ *
+ * <pre>
+ * mvn -pl gridmarket-core test -Dtest=GoldenSnapshotTest -DregenerateGolden=true
+ * </pre>
+ */
+class GoldenSnapshotTest {
+    /** The gzip of the chunks, each after its length as a big-endian int. */
+    private static final Path FILE = Path.of("src/test/resources/snapshot-format-1.bin.gz");
+
+    @Test
+    void snapshotOfFormatVersionOneRestoresAndContinues() throws IOException {
+        if (Boolean.getBoolean("regenerateGolden")) {
+            assertThat(Codec.FORMAT_VERSION).isEqualTo(1);
+            writeChunks(Snapshots.takeSnapshot(createShard()));
+        }
+        RecordingOutput output = new RecordingOutput();
+        MarketShard shard = MarketShard.restore(readChunks(), output);
+        ShardQueries queries = shard.getQueries();
+
+        assertThat(queries.listMarketIds()).containsExactly("gsp", "substation", "left", "right");
+        assertThat(queries.listSettlement(0, toSlotMillis(1)))
+                .containsExactly(new SettlementRow(START_MILLIS, "left", new Money(50_000_000, 0, 50_000_000, 0)));
+        assertThat(queries.findDevice("a").orders())
+                .flatExtracting(DeviceDetail.Order::schedule)
+                .containsExactly(new DeviceDetail.Fill(toSlotMillis(2), toSlotMillis(3), 20_000, 100_000_000));
+        assertThat(queries.findExplanation("a", TestGrid.ORDER_ID).homeShortfallPpm())
+                .isPositive();
+
+        shard.advanceClock(2, toSlotMillis(1), 0);
+        shard.execute(new Command("a", 3, Action.CANCEL, TestGrid.ORDER_ID, null, Command.NO_QUOTE));
+        for (long millis = 0; millis < 5000; millis += MarketShard.TICK_MILLIS) {
+            shard.advanceClock(2, toSlotMillis(1), millis);
+            shard.tick();
+        }
+        Map<String, Long> releasedWhByDeviceId = output.drainOutputs().stream()
+                .map(RecordedEvent.class::cast)
+                .collect(Collectors.toMap(RecordedEvent::deviceId, RecordedEvent::sumEnergyWh, Long::sum));
+        assertThat(releasedWhByDeviceId).isEqualTo(Map.of("a", -10_000L, "c", 5000L));
+    }
+
+    /** Returns a shard with a settled slot, fairness history, an obligation and a pending release. */
+    private static MarketShard createShard() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000)
+                .set(Parameter.HORIZON_HOURS, 1)
+                .setSuppliedHours(2)
+                .build();
+        grid.place("a", buy(10_000).withPower(20_000).withSlots(0, 0));
+        grid.runPriceRounds();
+        grid.advanceTo(toSlotMillis(1));
+        grid.place("c", sell(5000).withSlots(2, 2));
+        grid.place("a", buy(10_000).withPower(20_000).withSlots(2, 2));
+        grid.runPriceRounds();
+        grid.cancel("c");
+        return grid.getShard("gsp").getEngine();
+    }
+
+    private static void writeChunks(List<ByteBuffer> chunks) throws IOException {
+        try (DataOutputStream stream = new DataOutputStream(new GZIPOutputStream(Files.newOutputStream(FILE)))) {
+            for (ByteBuffer chunk : chunks) {
+                stream.writeInt(chunk.remaining());
+                stream.write(Snapshots.copyBytes(chunk));
+            }
+        }
+    }
+
+    private static List<ByteBuffer> readChunks() throws IOException {
+        List<ByteBuffer> chunks = new ArrayList<>();
+        try (InputStream stream = new GZIPInputStream(Files.newInputStream(FILE))) {
+            for (ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes()); bytes.hasRemaining(); ) {
+                byte[] chunk = new byte[bytes.getInt()];
+                bytes.get(chunk);
+                chunks.add(ByteBuffer.wrap(chunk));
+            }
+        }
+        return chunks;
+    }
+}

@@ -1,0 +1,151 @@
+# Checking the market engine from outside
+
+## The problem
+
+The engine is fast because it skips work: markets sleep, queues wake only for rows that improved, and curves travel only
+past a deadband. A missed wake-up breaks no limit and throws nothing, so an audit of flows and money cannot see it. The
+checks had to cover progress as well as safety, and to survive changes to the engine's internals and rationing policy.
+
+All tests therefore drive `MarketShard` and read events and `ShardQueries`. They are in `gridmarket-core/src/test`, and
+`fixture/Invariant` names the ten properties. Every figure below is a count on virtual time.
+
+## Options
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| What is the true flow? | Sum the events at every node and instant. Hold a node to a setting once it reports no pending change | The product's audit alone: it ignores margins, and checks only a slot's last instant after a commit. Both now run |
+| Is a snapshot complete? | Keep the original running beside the restored shard, and compare all output | Comparing snapshot bytes: a dropped field is missing from both sides |
+| What is explored exhaustively? | The real engine. A state is its snapshot bytes, and each shard's transitions are memoized | A protocol model: it would have had none of the bugs below |
+| How is a fault planted? | Patch one source file, compile it in the test, load it in its own class loader | A switch in the product. Rewriting messages cannot express a wrong rule in the parent |
+
+A patch is a regular expression, so an edit to the patched line fails the test with a message that names the pattern.
+
+## Seeded fault simulation
+
+```
+mvn -pl gridmarket-core test -Dtest=FaultSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
+```
+
+The failing seeds are listed in `gridmarket-core/target/surefire-reports/*-output.txt`. The test suite runs 300.
+
+A seed builds a tree of 1 to 9 nodes and 1 to 5 levels on 1 to 4 shards, and runs 400 steps of commands, operator changes,
+loss, duplication, delays of up to 4 s, one- and two-way partitions, clock skew of up to 40 s each way, new terms,
+restarts and handoffs. Safety is checked after every input. Then the faults end, and progress is due within 60 s of
+ticks. Market time stands still meanwhile, so the five-minute review cannot hide a missed wake-up. Limits are far tighter
+than real ones: 6% are zero, and base load alone often exceeds them.
+
+| Engine | Seeds | Engine safety violations | Seeds without progress |
+|---|---|---|---|
+| First version | 8,000 | 0 | 616 (7.7%) |
+| Bugs 2 to 5 fixed, curve deadband added | 2,000 | 0 | 84 (4.2%) |
+| Bugs 1 and 6 to 12 fixed | 8,000 | 0 | 12, besides the two limitations |
+| Bugs 13 and 14 fixed | 100,000 | 0 | 38, besides the two limitations | |
+
+The progress checks were also corrected between rows (see the last section), so the rows compare only roughly.
+
+The 100,000 seeds took 665 s on 10 threads of a busy machine, and produced 17.8 million events, 709,080 of them
+curtailments. That engine lacked the fix for bug 8. The run **failed** on 50 seeds:
+
+- 12 reported a curtailment without a cause. The checker forgot operator changes when a feeder joined before the first
+  event. With the checker corrected, all 12 pass.
+- 38 lacked progress, and 25 of them still do on the present engine. In 18, a change stays pending. The four examined
+  (seeds 3174, 13780, 15576, 24704) are the curtailment deadlock below, with the excess in an ancestor's allowances, where
+  the checker does not recognise it. In 7, headroom idles (25625, 32798, 34865, 41103, 68742, 76106, 88015). These are open.
+
+### Bugs found
+
+| # | Bug | Found by |
+|---|---|---|
+| 1 | Curtailment between feeders used an order's level from before its amendment | Reading, then an example |
+| 2 | A seller under an obligation was never curtailed: only a market's own excess started curtailment | 3.4% of seeds |
+| 3 | A node with negative capacity held allowance that it could not sell, while siblings queued | Up to 3.9% of seeds |
+| 4 | A cut-off feeder kept its ancestors' holdback through the gate | Reading, then an example |
+| 5 | A crossed buy and sell that were both cancelled waited for each other | Reading, then an example |
+| 6 | A recall just before a slot boundary was never released | Simulation |
+| 7 | Headroom freed for a blocked curtailment was resold in the same tick, endlessly | Simulation |
+| 8 | The deadband hid sells from the root's energy price | An example |
+| 9 | Curtailed energy did not book ahead again after the limit rose | An example |
+| 10 | A row left open with under 1 Wh of headroom never woke its queue | Simulation |
+| 11 | A second or a small pending release was not reported | Simulation |
+| 12 | The end of another order's fill freed a device's rating with no wake-up | Simulation |
+| 13 | The parent's deadband starved small pending releases | 6 of 8,000 seeds |
+| 14 | Feeders requested power that they could not take, and starved their siblings | 6 of 8,000 seeds |
+
+### Two limitations that remain
+
+A seed that still shows one of these after the full 60 s is counted, not failed (`simulation/KnownLimitation`). The test
+fails if either reaches 3% of seeds. Of the 100,000, 106 ended in the first and 833 in the second.
+
+- **Curtailment deadlock.** Children net against each other below a node with under 500 W of headroom in both directions
+  together. Cutting either side first would break a limit, and two markets cannot commit atomically. The change stays
+  pending, with its excess shown, until the slot ends.
+- **A fill across a window's edge.** An amendment moves the window into a fill that others rely on. The fill stays firm,
+  and since one order's fills never overlap, the order takes no more power in that slot.
+
+## Exhaustive exploration
+
+```
+mvn -pl gridmarket-core test -Dtest=ProtocolExplorationTest -DmaxStateCount=5000000 -DargLine=-Xmx6g
+```
+
+A supply point, a 4 kW substation and two feeders each have a shard. One feeder imports 8 kW against the other's
+obligation to export 4 kW. Any shard may tick, and any message may arrive at any later point, or never. Each search ran
+until no new state remained, and found no violation. No quiescent state had a pending change.
+
+| Concurrent inputs | States | Quiescent | Depth |
+|---|---|---|---|
+| The supply point is derated; the seller cancels | 1,796 | 10 | 23 |
+| The seller's export limit falls to zero | 3,692 | 6 | 31 |
+| The seller's export and the substation's import are derated | 297,282 | 344 | 48 |
+| The buyer cancels; both feeders get a new buy | 1,021,115 | 1,118 | 50 |
+
+The space is finite because the clock is frozen, so there are no heartbeats. Timeouts and slot boundaries are left to the
+seeded simulation. The test suite stops each search after 8,000 states.
+
+## Planted faults
+
+`mvn -pl gridmarket-core test -Dtest=PlantedFaultTest -DseedCount=20`
+
+| Fault | Invariant that breaks | Seeds of 20 |
+|---|---|---|
+| Regrant before release | `ESCROW`, in the exploration too | 14 |
+| A parent that trusts curves | `ESCROW` | 14 |
+| Fairness history dropped from snapshots | `REPLICAS_AGREE` | 13 |
+| One posting in about 97 is 10⁻⁸ pounds too high | `AUDIT` | 11 |
+
+## Stale summaries and herding
+
+`StaleSummariesTest`: a slot's price rises eightfold. Within 4 s, 2,000 feeders request 28 MW in the next slot behind
+20 substations of 500 kW, and their summaries arrive 2 s late.
+
+| Parent | Peak overload |
+|---|---|
+| Escrow | 0 W, with all 10 MW sold |
+| Trusts curves | 6,711,828 W |
+
+`HerdingTest`: 100 remote feeders. The bound is one message per link and tick, so 404 per second into the substation and
+4 into the supply point. Each cell is the higher of two seconds.
+
+| Commands per second | Messages into the substation | Into the supply point |
+|---|---|---|
+| 40 | 285 | 4 |
+| 400 | 378 | 4 |
+| 4,000 | 371 | 4 |
+
+## Reference implementations
+
+`reference/ReferenceFeeder` prices one Wh at a time and recomputes headroom from a list of fills. The engine matches its
+schedules and payments exactly. `ReferenceParent` divides a budget at the gate from every order, with no curves, and the
+engine matches it to 3 W of rounding. Both take ranks from `explain`, so they do not test the rationing policy. The
+reference feeder has no parent, one order per home, and a fixed time.
+
+## Wrong guesses
+
+- The expected bugs were in safety under reordering and skew. There were none: most of the 14 were stalls.
+- The first progress check read a parent's position, which is only what its children last reported. It now sums the
+  feeders' own. It also gave a pending release no slack ahead of the gate; it now allows the deadband there, and none
+  from the gate on.
+- The cut-off check placed its order while the queue was still settling, and assumed that no allowance moves, although a
+  parent on the same shard still rebalances.
+- The product's audit reported overloads in 3 of the first 8,000 seeds. It held a new feeder's base load to be effective
+  while the market still reported it as pending. The audit was fixed.
