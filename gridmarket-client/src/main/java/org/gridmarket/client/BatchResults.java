@@ -9,6 +9,10 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 
 /** Decodes the outcomes of a batch. */
 final class BatchResults {
+    /** The result of a command whose feeder is moving. A caller sees it only when the command times out. */
+    static final CommandResult MOVING = new CommandResult.Failed(
+            new ClientException(ClientException.Kind.UNAVAILABLE, "the device's feeder is moving to another shard"));
+
     private BatchResults() {}
 
     /** Returns one result per command, by merging {@code decisions} with the batch's undecided commands. */
@@ -32,6 +36,7 @@ final class BatchResults {
             case PAYLOAD_CONFLICT -> new CommandResult.PayloadConflict();
             case EXPECTED_SEQUENCE -> new CommandResult.Gap(undecided.getExpectedSequence());
             case UNKNOWN_DEVICE -> new CommandResult.UnknownDevice();
+            case MOVING -> MOVING;
             case MALFORMED -> new CommandResult.Malformed(undecided.getMalformed());
             case FORBIDDEN ->
                 new CommandResult.Failed(new ClientException(

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One shard's unanswered commands, as batches in submission order. It is not thread-safe.
@@ -131,6 +132,17 @@ final class CommandQueue {
             unsent.removeFirst();
         }
         return expired;
+    }
+
+    boolean hasInFlight(Predicate<PendingCommand> filter) {
+        return sent.stream().anyMatch(batch -> batch.commands.stream().anyMatch(filter));
+    }
+
+    List<PendingCommand> removeUnsent(Predicate<PendingCommand> filter) {
+        List<PendingCommand> removed = new ArrayList<>();
+        unsent.forEach(batch -> batch.commands.removeIf(command -> filter.test(command) && removed.add(command)));
+        unsent.removeIf(batch -> batch.commands.isEmpty());
+        return removed;
     }
 
     List<PendingCommand> removeAll() {

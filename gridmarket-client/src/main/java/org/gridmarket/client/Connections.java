@@ -25,8 +25,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.Trailers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,7 @@ final class Connections implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             task -> createDaemon(task, "gridmarket-client-completion"));
 
+    private final AtomicLong minRoutingVersion = new AtomicLong();
     private volatile boolean closed;
 
     Connections(ClientOptions options) {
@@ -71,6 +74,15 @@ final class Connections implements AutoCloseable {
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Returns the routing version below which some shard has declared the table out of date. */
+    long getMinRoutingVersion() {
+        return minRoutingVersion.get();
+    }
+
+    void raiseMinRoutingVersion(long version) {
+        minRoutingVersion.accumulateAndGet(version, Math::max);
     }
 
     /** Starts a call whose listener runs on a callback thread. */
@@ -117,6 +129,10 @@ final class Connections implements AutoCloseable {
 
             @Override
             public void onClose(Status status, Metadata trailers) {
+                String version = trailers.get(Trailers.MIN_ROUTING_VERSION);
+                if (version != null) {
+                    raiseMinRoutingVersion(Long.parseLong(version));
+                }
                 if (status.isOk() && response != null) {
                     onResponse.accept(response);
                 } else {

@@ -27,17 +27,21 @@ final class DeviceLocator {
     private record Lookup(
             List<String> deviceIds, CompletableFuture<Void> sendSignal, CompletableFuture<Answer> result) {}
 
-    private record Answer(Map<String, LocatedDevice> devicesById, Set<String> forbiddenIds) {
+    private record Answer(Map<String, LocatedDevice> devicesById, Set<String> forbiddenIds, Set<String> movingIds) {
         static Answer decode(LocateDevicesResponse response) {
             return new Answer(
                     response.getDevicesList().stream()
                             .collect(Collectors.toMap(LocatedDevice::getDeviceId, device -> device)),
-                    Set.copyOf(response.getForbiddenDeviceIdsList()));
+                    Set.copyOf(response.getForbiddenDeviceIdsList()),
+                    Set.copyOf(response.getMovingDeviceIdsList()));
         }
 
         void completeIfListed(String deviceId, CompletableFuture<LocatedDevice> located) {
             if (devicesById.containsKey(deviceId)) {
                 located.complete(devicesById.get(deviceId));
+            } else if (movingIds.contains(deviceId)) {
+                located.completeExceptionally(
+                        new MarketMovedException("the feeder of device '" + deviceId + "' is moving to another shard"));
             } else if (forbiddenIds.contains(deviceId)) {
                 located.completeExceptionally(new ClientException(
                         ClientException.Kind.PERMISSION_DENIED, "the token does not cover device '" + deviceId + "'"));

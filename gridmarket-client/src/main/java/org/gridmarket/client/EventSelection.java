@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The events that a subscription delivers.
@@ -10,8 +11,10 @@ import java.util.Map;
  * @param positionsByShardId the history position from which each listed shard delivers
  * @param fromStart whether any other shard delivers from its first event, or from its next
  * @param feederIds the feeders of interest; empty means all
+ * @param wholeShards selects the shards whose events are all of interest, whatever their feeder
  */
-public record EventSelection(Map<Integer, Long> positionsByShardId, boolean fromStart, List<String> feederIds) {
+public record EventSelection(
+        Map<Integer, Long> positionsByShardId, boolean fromStart, List<String> feederIds, IntPredicate wholeShards) {
     public static final EventSelection FROM_START = new EventSelection(Map.of(), true, List.of());
     public static final EventSelection FROM_NOW = new EventSelection(Map.of(), false, List.of());
 
@@ -20,12 +23,20 @@ public record EventSelection(Map<Integer, Long> positionsByShardId, boolean from
         feederIds = List.copyOf(feederIds);
     }
 
+    public EventSelection(Map<Integer, Long> positionsByShardId, boolean fromStart, List<String> feederIds) {
+        this(positionsByShardId, fromStart, feederIds, shardId -> false);
+    }
+
     /** Resumes from {@link EventSubscription#getPositions}. */
     public static EventSelection fromPositions(Map<Integer, Long> positionsByShardId) {
         return new EventSelection(positionsByShardId, true, List.of());
     }
 
     public EventSelection withFeeders(Collection<String> newFeederIds) {
-        return new EventSelection(positionsByShardId, fromStart, List.copyOf(newFeederIds));
+        return new EventSelection(positionsByShardId, fromStart, List.copyOf(newFeederIds), wholeShards);
+    }
+
+    public EventSelection withWholeShards(IntPredicate newWholeShards) {
+        return new EventSelection(positionsByShardId, fromStart, feederIds, newWholeShards);
     }
 }

@@ -1,28 +1,46 @@
 package org.gridmarket.client;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntPredicate;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 
-/** Delivers each selected event exactly once, decisions included, in the order of its shard's history. */
+/**
+ * Delivers each selected event exactly once, decisions included, in the order of its shard's history. When a feeder
+ * has moved, its events from the old shard come before those from the new one.
+ */
 public final class EventSubscription extends Subscription {
     private record Waiter(Map<Integer, Long> positionsByShardId, CompletableFuture<Void> future) {}
 
     private final boolean fromStart;
+    private final IntPredicate wholeShards;
     private final EventListener listener;
     private final Map<Integer, Long> positionsByShardId;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    private final Set<Integer> knownShardIds = ConcurrentHashMap.newKeySet();
+
+    /** The shards that have, or once had, a selected feeder. */
+    private final Set<Integer> selectedShardIds = ConcurrentHashMap.newKeySet();
+
+    /** The last move that each shard has reached as a destination. The shard pauses until the source has caught up. */
+    private final Map<Integer, MarketMove> arrivalsByShardId = new ConcurrentHashMap<>();
 
     @SuppressWarnings("FutureReturnValueIgnored") // The waiters receive the failure.
     EventSubscription(EventSelection selection, EventListener listener) {
         super(selection.feederIds());
         this.fromStart = selection.fromStart();
+        this.wholeShards = selection.feederIds().isEmpty() ? shardId -> true : selection.wholeShards();
         this.listener = listener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
@@ -42,8 +60,40 @@ public final class EventSubscription extends Subscription {
     }
 
     @Override
+    Set<Integer> assignShards(RoutingTable table) {
+        Set<Integer> newShardIds = new HashSet<>(table.shards().keySet());
+        newShardIds.removeAll(knownShardIds);
+        if (!knownShardIds.isEmpty()) {
+            // A shard that is newer than the subscription has no earlier events.
+            newShardIds.forEach(shardId -> positionsByShardId.putIfAbsent(shardId, 0L));
+        }
+        knownShardIds.addAll(newShardIds);
+        newShardIds.stream().filter(wholeShards::test).forEach(selectedShardIds::add);
+        getMarketIds().forEach(feederId -> selectedShardIds.add(table.getShardId(feederId)));
+        return newShardIds;
+    }
+
+    /** A subscription from the present also reads each other shard's position once, in case a feeder moves there. */
+    @Override
+    boolean coversShard(int shardId) {
+        boolean needsPosition = !fromStart && !positionsByShardId.containsKey(shardId);
+        return !getCompletion().isDone()
+                && knownShardIds.contains(shardId)
+                && (needsPosition || selectedShardIds.contains(shardId))
+                && !isPaused(shardId);
+    }
+
+    private boolean isPaused(int shardId) {
+        MarketMove arrival = arrivalsByShardId.get(shardId);
+        return arrival != null && !hasReached(Map.of(arrival.getSourceShardId(), arrival.getSourcePosition()));
+    }
+
+    @Override
     void addRequest(OpenStream.Builder open) {
-        SubscribeEvents.Builder request = open.getEventsBuilder().addAllFeederIds(listMarketIds(open.getShardId()));
+        SubscribeEvents.Builder request = open.getEventsBuilder();
+        if (!wholeShards.test(open.getShardId())) {
+            request.addAllFeederIds(getMarketIds());
+        }
         if (fromStart || positionsByShardId.containsKey(open.getShardId())) {
             request.setFromPosition(positionsByShardId.getOrDefault(open.getShardId(), 0L));
         }
@@ -55,6 +105,29 @@ public final class EventSubscription extends Subscription {
      */
     boolean sharesCommandStreams() {
         return getMarketIds().size() != 1;
+    }
+
+    /** Delivers {@code batch}, and returns false if the shard must pause at the move with which the batch ends. */
+    boolean deliverBatch(int shardId, EventBatch batch) {
+        MarketMove move = batch.getMove();
+        boolean isSelectedMove = batch.hasMove()
+                && (getMarketIds().isEmpty() || !Collections.disjoint(getMarketIds(), move.getMarketIdsList()));
+        deliver(
+                shardId,
+                DecodedEvent.decodeBatch(batch),
+                isSelectedMove ? batch.getMovePosition() : batch.getWatermark());
+        if (isSelectedMove) {
+            selectedShardIds.add(move.getSourceShardId());
+            selectedShardIds.add(move.getDestinationShardId());
+            if (shardId == move.getDestinationShardId()) {
+                arrivalsByShardId.put(shardId, move);
+            }
+            if (isPaused(shardId)) {
+                return false;
+            }
+            deliver(shardId, List.of(), batch.getWatermark());
+        }
+        return true;
     }
 
     void deliver(int shardId, List<DecodedEvent> events, long watermark) {

@@ -2,6 +2,7 @@ package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gridmarket.core.order.Command;
@@ -115,6 +116,12 @@ public final class GridClient implements AutoCloseable {
     public <Q, R> CompletableFuture<R> callAnyNode(MethodDescriptor<Q, R> method, Q request) {
         return routing.refresh(token)
                 .thenCompose(table -> routing.callAnyNode(new UnaryRequest<>(token, method, request)));
+    }
+
+    /** Calls a unary method that the leader of {@code shardId} serves. */
+    public <Q, R> CompletableFuture<R> callLeader(int shardId, MethodDescriptor<Q, R> method, Q request) {
+        return routing.resolve(token, List.of())
+                .thenCompose(table -> routing.callLeader(shardId, new UnaryRequest<>(token, method, request)));
     }
 
     /** Returns how often a node has refused a command for overload, over all tokens and counting each attempt. */

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
@@ -45,32 +47,65 @@ public final class Operations {
                 .filter(Operation.OnMarket.class::isInstance)
                 .map(operation -> ((Operation.OnMarket) operation).marketId())
                 .toList();
+        Queue<Operation> unapplied = new ConcurrentLinkedQueue<>(copy);
         return (marketIds.size() < copy.size() ? routing.refresh(token) : routing.resolve(token, marketIds))
-                .thenCompose(table -> CompletableFuture.allOf(groupByShard(copy, table).entrySet().stream()
-                        .map(entry -> applyOnShard(entry.getKey(), entry.getValue()))
-                        .toArray(CompletableFuture[]::new)));
+                .thenCompose(resolved -> routing.callWithTable(token, table -> applyByTable(unapplied, table)));
+    }
+
+    /** Sends {@code unapplied}, and leaves in it the operations that a moved market has held up. */
+    private CompletableFuture<Void> applyByTable(Queue<Operation> unapplied, RoutingTable table) {
+        Map<Integer, List<Operation>> operationsByShardId = groupByShard(List.copyOf(unapplied), table);
+        return Futures.gather(
+                        operationsByShardId.keySet(),
+                        shardId -> sendOperations(shardId, operationsByShardId.getOrDefault(shardId, List.of())))
+                .thenAccept(remainders -> {
+                    unapplied.clear();
+                    remainders.values().forEach(unapplied::addAll);
+                    if (!unapplied.isEmpty()) {
+                        throw new MarketMovedException(describeMove(unapplied.element()));
+                    }
+                });
     }
 
     /** Applies {@code operations} on one shard, in order, whether or not the routing table lists their markets. */
     public CompletableFuture<Void> applyOnShard(int shardId, List<? extends Operation> operations) {
-        List<ApplyOperationsRequest> requests = splitIntoRequests(shardId, operations);
-        CompletableFuture<Void> applied = CompletableFuture.allOf(routing.resolve(token, List.of()));
-        for (ApplyOperationsRequest request : requests) {
-            applied = applied.thenCompose(previous -> sendRequest(request));
-        }
-        return applied;
+        return sendOperations(shardId, List.copyOf(operations)).thenAccept(remainder -> {
+            if (!remainder.isEmpty()) {
+                throw new InvalidInputException(describeMove(remainder.get(0)));
+            }
+        });
     }
 
-    private CompletableFuture<Void> sendRequest(ApplyOperationsRequest request) {
+    private static String describeMove(Operation operation) {
+        return "market '" + ((Operation.OnMarket) operation).marketId() + "' is moving or has moved to another shard";
+    }
+
+    /** Returns the operations from the first whose market has left the shard, or none if all were applied. */
+    private CompletableFuture<List<Operation>> sendOperations(int shardId, List<Operation> operations) {
+        CompletableFuture<Integer> appliedCount =
+                routing.resolve(token, List.of()).thenApply(table -> 0);
+        int requestedCount = 0;
+        for (ApplyOperationsRequest request : splitIntoRequests(shardId, operations)) {
+            int offset = requestedCount;
+            appliedCount = appliedCount.thenCompose(count -> count < offset
+                    ? CompletableFuture.completedFuture(count)
+                    : sendRequest(request).thenApply(newCount -> offset + newCount));
+            requestedCount += request.getOperationsCount();
+        }
+        return appliedCount.thenApply(count -> operations.subList(count, operations.size()));
+    }
+
+    private CompletableFuture<Integer> sendRequest(ApplyOperationsRequest request) {
         Limits.checkRange(
                 "encoded size of an operation in bytes", request.getSerializedSize(), 0, WireLimits.MAX_REQUEST_BYTES);
         return routing.callLeader(
                         request.getShardId(),
                         new UnaryRequest<>(token, OperationServiceGrpc.getApplyOperationsMethod(), request))
-                .thenAccept(response -> {
-                    if (response.getAppliedCount() < request.getOperationsCount()) {
+                .thenApply(response -> {
+                    if (response.getAppliedCount() < request.getOperationsCount() && !response.getMarketMoved()) {
                         throw new InvalidInputException(response.getError());
                     }
+                    return response.getAppliedCount();
                 });
     }
 

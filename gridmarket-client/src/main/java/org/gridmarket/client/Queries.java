@@ -1,10 +1,12 @@
 package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -82,10 +84,7 @@ public final class Queries {
 
     /** Lists the markets of all shards. It fails if any shard has no leader. */
     public CompletableFuture<List<MarketOverview>> listMarkets() {
-        return getRoutingTable()
-                .thenCompose(table -> Futures.gather(table.shards().keySet(), this::listMarkets))
-                .thenApply(markets ->
-                        markets.values().stream().flatMap(List::stream).toList());
+        return listFromAllShards(this::listMarkets, market -> market.node().id());
     }
 
     public CompletableFuture<List<MarketOverview>> listMarkets(int shardId) {
@@ -158,13 +157,15 @@ public final class Queries {
     public CompletableFuture<List<DeviceDetail>> listHomeDevices(String homeId) {
         ListHomeDevicesRequest.Builder request =
                 ListHomeDevicesRequest.newBuilder().setHomeId(homeId);
-        return callAllShards(
-                        QueryServiceGrpc.getListHomeDevicesMethod(),
-                        shardId -> request.setShardId(shardId).build())
-                .thenApply(responses -> responses.values().stream()
-                        .flatMap(response -> response.getDevicesList().stream())
-                        .map(DeviceViewCodec::decode)
-                        .toList());
+        return listFromAllShards(
+                shardId -> callShard(
+                                shardId,
+                                QueryServiceGrpc.getListHomeDevicesMethod(),
+                                id -> request.setShardId(id).build())
+                        .thenApply(response -> response.getDevicesList().stream()
+                                .map(DeviceViewCodec::decode)
+                                .toList()),
+                detail -> detail.device().id());
     }
 
     /** Returns the settlement of the slots, closed or open, that start in {@code [fromMillis, toMillis)}. */
@@ -173,7 +174,7 @@ public final class Queries {
                 .thenCompose(table -> getSettlement(table.shards().keySet(), fromMillis, toMillis));
     }
 
-    /** As {@link #getSettlement(long, long)}, for the postings of the feeders on {@code shardIds} only. */
+    /** As {@link #getSettlement(long, long)}, for the postings made on {@code shardIds} only. */
     public CompletableFuture<Settlement> getSettlement(Set<Integer> shardIds, long fromMillis, long toMillis) {
         ListSettlementRequest.Builder request =
                 ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis);
@@ -206,11 +207,21 @@ public final class Queries {
         return routing.callMarketShard(token, marketId, shardId -> callShard(shardId, method, requestFactory));
     }
 
-    private <Q, R> CompletableFuture<Map<Integer, R>> callAllShards(
-            MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
-        return getRoutingTable()
-                .thenCompose(table ->
-                        Futures.gather(table.shards().keySet(), shardId -> callShard(shardId, method, requestFactory)));
+    /** Concatenates the shards' lists. A market that moves meanwhile is neither left out nor listed twice. */
+    private <T> CompletableFuture<List<T>> listFromAllShards(
+            Function<Integer, CompletableFuture<List<T>>> call, Function<T, String> idFunction) {
+        Function<RoutingTable, CompletableFuture<List<T>>> attempt =
+                table -> Futures.gather(table.shards().keySet(), call).thenApply(lists -> {
+                    if (table.version() < routing.getConnections().getMinRoutingVersion()) {
+                        throw new MarketMovedException("a market moved during the call");
+                    }
+                    Set<String> ids = new HashSet<>();
+                    return lists.values().stream()
+                            .flatMap(List::stream)
+                            .filter(element -> ids.add(idFunction.apply(element)))
+                            .toList();
+                });
+        return getRoutingTable().thenCompose(table -> routing.callWithTable(token, attempt));
     }
 
     private <Q, R> CompletableFuture<R> callShard(

@@ -71,19 +71,12 @@ final class Routing {
                 : refresh(token);
     }
 
-    /** Runs {@code call} with the cached table, and again with a newer one if it fails with {@code NOT_FOUND}. */
+    /**
+     * Runs {@code call} with the cached table. It runs it again after {@code NOT_FOUND} if there is a newer table, and
+     * after a {@link MarketMovedException} until the client's timeout.
+     */
     <T> CompletableFuture<T> callWithTable(String token, Function<RoutingTable, CompletableFuture<T>> call) {
-        RoutingTable cached = table;
-        return CompletableFuture.completedFuture(cached).thenCompose(call).exceptionallyCompose(failure -> {
-            if (Futures.unwrap(failure) instanceof ClientException exception
-                    && exception.getKind() == ClientException.Kind.NOT_FOUND) {
-                return refresh(token)
-                        .thenCompose(fresh -> fresh.version() > cached.version()
-                                ? call.apply(fresh)
-                                : CompletableFuture.failedFuture(failure));
-            }
-            return CompletableFuture.failedFuture(failure);
-        });
+        return new RoutedCall<>(this, token, call).startAttempt();
     }
 
     /** Runs {@code call} with the id of the shard that hosts {@code marketId}. */
@@ -118,6 +111,10 @@ final class Routing {
             anyNode.addAddresses(table.nodes().values().stream()
                     .map(RoutingTable.Node::grpcAddress)
                     .toList());
+        }
+        if (table.version() < connections.getMinRoutingVersion()) {
+            // The node lags behind the control shard, so the next refresh asks another.
+            anyNode.reportFailure(anyNode.findAddress());
         }
         return table;
     }

@@ -4,6 +4,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.EnumCodec;
 import org.gridmarket.protocol.NetworkCodec;
@@ -58,5 +60,14 @@ public record RoutingTable(
             throw new ClientException(ClientException.Kind.NOT_FOUND, "market '" + marketId + "' is unknown");
         }
         return market.shardId();
+    }
+
+    /** Returns the markets that {@code previous} has on another shard. */
+    Set<String> findMovedMarketIds(RoutingTable previous) {
+        return markets.values().stream()
+                .filter(market ->
+                        previous.markets.getOrDefault(market.id(), market).shardId() != market.shardId())
+                .map(Market::id)
+                .collect(Collectors.toSet());
     }
 }

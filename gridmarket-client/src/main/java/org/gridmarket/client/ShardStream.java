@@ -3,8 +3,12 @@ package org.gridmarket.client;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.Overloaded;
@@ -30,6 +34,7 @@ final class ShardStream {
     private final int shardId;
     private final Target leader;
     private final CommandQueue queue = new CommandQueue();
+    private final HeldCommands held = new HeldCommands();
     private final SendPacer pacer;
     private @Nullable TradeCall call;
 
@@ -48,8 +53,34 @@ final class ShardStream {
         this.pacer = new SendPacer(connections.getOptions().maxBatchDelay, System.nanoTime());
     }
 
+    /** Enqueues {@code command} and returns true, unless the group no longer routes by {@code tableVersion}. */
+    synchronized boolean tryEnqueue(PendingCommand command, long tableVersion) {
+        boolean isCurrent = group.getTableVersion() == tableVersion;
+        if (isCurrent) {
+            enqueue(command);
+        }
+        return isCurrent;
+    }
+
+    /** Removes the unanswered commands of {@code movedFeederIds} and of the feeders with held commands. */
+    synchronized List<PendingCommand> removeCommands(Set<String> movedFeederIds) {
+        if (movedFeederIds.isEmpty() && held.isEmpty()) {
+            return List.of();
+        }
+        Predicate<PendingCommand> filter =
+                command -> movedFeederIds.contains(command.feederId()) || held.containsFeeder(command.feederId());
+        if (queue.hasInFlight(filter)) {
+            disconnect();
+        }
+        List<PendingCommand> commands = queue.removeUnsent(filter);
+        commands.addAll(held.removeAll());
+        return List.copyOf(commands);
+    }
+
     synchronized void enqueue(PendingCommand command) {
-        if (queue.add(command) && (!flushScheduled || queue.isNextBatchComplete())) {
+        if (held.containsFeeder(command.feederId())) {
+            held.add(command);
+        } else if (queue.add(command) && (!flushScheduled || queue.isNextBatchComplete())) {
             connections.schedule(this::flush, 0);
         }
     }
@@ -65,10 +96,14 @@ final class ShardStream {
                             "shard " + shardId + " did not decide the command within "
                                     + connections.getOptions().timeout.toMillis() + " ms"));
         }
+        if (!held.isEmpty()) {
+            group.requestTable(held.isRetryDue(nowNanos));
+        }
         if (call != null && !delivering) {
             long silenceNanos = isResponseExpected() ? nowNanos - silentSinceNanos : 0;
             String leaderAddress = leader.findAddress();
             if (silenceNanos > MAX_SILENCE_NANOS
+                    || !Objects.equals(subscription, findRequestedSubscription())
                     || (leaderAddress != null && !leaderAddress.equals(call.getAddress()))) {
                 disconnect();
             } else if (silenceNanos > Target.SILENCE_NANOS) {
@@ -91,6 +126,7 @@ final class ShardStream {
     synchronized void fail(ClientException exception) {
         disconnect();
         failCommands(queue.removeAll(), exception);
+        failCommands(held.removeAll(), exception);
         Subscription failed = group.getSubscription();
         if (failed != null) {
             connections.runCallback(() -> failed.fail(exception));
@@ -140,17 +176,19 @@ final class ShardStream {
         if (item.hasResult()) {
             EventBatch batch = item.getResult().getDecisions();
             List<DecodedEvent> decisions = DecodedEvent.decodeBatch(batch);
-            completeBatch(source, item.getResult().getBatchId(), BatchResults.decode(item.getResult(), decisions));
+            completeBatch(source, item.getResult(), BatchResults.decode(item.getResult(), decisions));
             if (batch.hasWatermark() && receiver instanceof EventSubscription events) {
                 events.deliver(shardId, decisions, batch.getWatermark());
             }
         } else if (item.hasEvents() && receiver instanceof EventSubscription events) {
-            events.deliver(
-                    shardId,
-                    DecodedEvent.decodeBatch(item.getEvents()),
-                    item.getEvents().getWatermark());
+            if (!events.deliverBatch(shardId, item.getEvents())) {
+                disconnect();
+            }
         } else if (item.hasQuotes() && receiver instanceof QuoteSubscription quotes) {
             quotes.deliver(shardId, item.getQuotes());
+            if (item.getQuotes().getHasAbsentMarket()) {
+                group.requestTable(false);
+            }
         } else if (item.hasOverloaded()) {
             handleOverload(source, item.getOverloaded());
         } else if (item.hasNotLeader()) {
@@ -158,8 +196,8 @@ final class ShardStream {
         }
     }
 
-    private void completeBatch(TradeCall source, long batchId, List<CommandResult> results) {
-        @Nullable PendingCommand[] commands = takeAnsweredCommands(source, batchId, results);
+    private void completeBatch(TradeCall source, BatchResult result, List<CommandResult> results) {
+        @Nullable PendingCommand[] commands = takeAnsweredCommands(source, result, results);
         for (int index = 0; index < commands.length; index++) {
             PendingCommand command = commands[index];
             if (command != null && results.get(index) instanceof CommandResult.UnknownDevice) {
@@ -172,12 +210,12 @@ final class ShardStream {
 
     /** Returns the command for each result, or null where the command has timed out or will be sent again. */
     private synchronized @Nullable PendingCommand[] takeAnsweredCommands(
-            TradeCall source, long batchId, List<CommandResult> results) {
+            TradeCall source, BatchResult result, List<CommandResult> results) {
         @Nullable PendingCommand[] answered = new PendingCommand[results.size()];
         if (!isCurrent(source)) {
             return answered;
         }
-        CommandQueue.Batch batch = queue.getInFlight(batchId);
+        CommandQueue.Batch batch = queue.getInFlight(result.getBatchId());
         if (results.size() != batch.commands.size()) {
             throw new IllegalStateException(results.size() + " outcomes for " + batch.commands.size() + " commands");
         }
@@ -186,12 +224,24 @@ final class ShardStream {
         for (int index = batch.expiredCount; index < answered.length; index++) {
             if (gapsExpected && results.get(index) instanceof CommandResult.Gap) {
                 retries.add(batch.commands.get(index));
+            } else if (isCausedByMove(batch.commands.get(index), results.get(index), result.getMinRoutingVersion())) {
+                connections.raiseMinRoutingVersion(result.getMinRoutingVersion());
+                held.add(batch.commands.get(index));
             } else {
                 answered[index] = batch.commands.get(index);
             }
         }
         queue.finish(batch, retries);
         return answered;
+    }
+
+    private boolean isCausedByMove(PendingCommand command, CommandResult result, long minRoutingVersion) {
+        if (result instanceof CommandResult.UnknownDevice) {
+            return group.getTableVersion() < minRoutingVersion;
+        }
+        return result instanceof CommandResult.Gap
+                ? held.containsFeeder(command.feederId())
+                : BatchResults.MOVING.equals(result);
     }
 
     private synchronized void handleOverload(TradeCall source, Overloaded overloaded) {
@@ -247,9 +297,13 @@ final class ShardStream {
         flush();
     }
 
-    private void connect() {
+    private @Nullable Subscription findRequestedSubscription() {
         Subscription requested = group.getSubscription();
-        subscription = requested != null && requested.coversShard(shardId) ? requested : null;
+        return requested != null && requested.coversShard(shardId) ? requested : null;
+    }
+
+    private void connect() {
+        subscription = findRequestedSubscription();
         if (subscription == null && queue.isEmpty()) {
             return;
         }

@@ -2,6 +2,7 @@ package org.gridmarket.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,12 @@ final class StreamGroup {
     private volatile @Nullable Subscription subscription;
     private long subscribedTableVersion;
 
+    /** The table by which the queued commands were routed. It is empty while they are being routed again. */
+    private volatile RoutingTable commandTable = RoutingTable.EMPTY;
+
+    private volatile boolean tableRequested;
+    private volatile boolean retryRequested;
+
     StreamGroup(Routing routing, String token, LongAdder overloadRefusals) {
         this.routing = routing;
         this.token = token;
@@ -46,13 +53,63 @@ final class StreamGroup {
         overloadRefusals.add(commandCount);
     }
 
+    long getTableVersion() {
+        return commandTable.version();
+    }
+
     void route(PendingCommand command) {
-        RoutingTable.Market feeder = routing.getTable().markets().get(command.feederId());
-        if (feeder == null || unroutedByFeederId.containsKey(command.feederId())) {
-            reroute(command, NO_SHARD);
-        } else {
-            getStream(feeder.shardId()).enqueue(command);
+        if (!tryRoute(command)) {
+            synchronized (this) {
+                followTable();
+                if (!tryRoute(command)) {
+                    reroute(command, NO_SHARD);
+                }
+            }
         }
+    }
+
+    private boolean tryRoute(PendingCommand command) {
+        RoutingTable table = commandTable;
+        RoutingTable.Market feeder = table.markets().get(command.feederId());
+        return feeder != null
+                && !unroutedByFeederId.containsKey(command.feederId())
+                && getStream(feeder.shardId()).tryEnqueue(command, table.version());
+    }
+
+    /** Asks for a refresh of the table, because a market is moving. It takes no lock, so a stream may hold its own. */
+    void requestTable(boolean retriesHeldCommands) {
+        tableRequested = true;
+        if (retriesHeldCommands) {
+            retryRequested = true;
+        }
+    }
+
+    /**
+     * Adopts the latest table. The held commands and all unanswered commands of moved feeders go to their shards in the
+     * order of submission, before any new command. One that the old shard has decided is a repeat on the new one.
+     */
+    private synchronized void followTable() {
+        RoutingTable previous = commandTable;
+        RoutingTable table = routing.getTable();
+        if (table.version() == previous.version() && !retryRequested) {
+            return;
+        }
+        retryRequested = false;
+        commandTable = RoutingTable.EMPTY;
+        Set<String> movedIds = table.findMovedMarketIds(previous);
+        long nowNanos = System.nanoTime();
+        List<PendingCommand> commands = new ArrayList<>();
+        streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeCommands(movedIds)));
+        commands.sort(Comparator.<PendingCommand>comparingLong(command -> command.deadlineNanos() - nowNanos)
+                .thenComparingLong(command -> command.command().sequence()));
+        for (PendingCommand command : commands) {
+            if (command.deadlineNanos() - nowNanos > 0) {
+                getStream(table.getShardId(command.feederId())).enqueue(command);
+            } else {
+                routing.getConnections().runCallback(() -> command.callback().accept(BatchResults.MOVING));
+            }
+        }
+        commandTable = table;
     }
 
     /** Routes {@code command} after a refresh, in case its feeder is new or has moved. Later commands wait behind it. */
@@ -75,8 +132,13 @@ final class StreamGroup {
     }
 
     void maintain(long nowNanos) {
+        followTable();
         maintainSubscription();
         streamsByShardId.values().forEach(stream -> stream.maintain(nowNanos));
+        if (tableRequested) {
+            tableRequested = false;
+            routing.refreshIfOlderThan(RoutedCall.RETRY_DELAY, token);
+        }
     }
 
     void close() {
@@ -108,7 +170,8 @@ final class StreamGroup {
     }
 
     private synchronized void routeWaiting(String feederId, @Nullable Throwable failure) {
-        RoutingTable.Market feeder = routing.getTable().markets().get(feederId);
+        followTable();
+        RoutingTable.Market feeder = commandTable.markets().get(feederId);
         List<PendingCommand> unroutable = new ArrayList<>();
         for (Unrouted unrouted : unroutedByFeederId.getOrDefault(feederId, List.of())) {
             if (feeder != null && feeder.shardId() != unrouted.refusingShardId()) {

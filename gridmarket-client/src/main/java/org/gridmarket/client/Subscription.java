@@ -54,12 +54,12 @@ public abstract sealed class Subscription implements AutoCloseable permits Event
         return marketIdsByShardId.getOrDefault(shardId, List.of());
     }
 
-    final boolean coversShard(int shardId) {
+    boolean coversShard(int shardId) {
         return !completion.isDone() && marketIdsByShardId.containsKey(shardId);
     }
 
     /** Groups the markets by shard, and returns the shards whose streams must be reopened. */
-    final Set<Integer> assignShards(RoutingTable table) {
+    Set<Integer> assignShards(RoutingTable table) {
         Map<Integer, List<String>> previous = marketIdsByShardId;
         Map<Integer, List<String>> current = marketIds.isEmpty()
                 ? table.shards().keySet().stream().collect(Collectors.toMap(id -> id, id -> List.of()))
