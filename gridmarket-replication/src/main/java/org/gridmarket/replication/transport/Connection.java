@@ -14,6 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,22 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         int maxFrameBytes = Frame.OVERHEAD_BYTES + NodeTransport.MAX_PAYLOAD_BYTES;
         channel.pipeline()
                 .addLast(new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES), this);
+    }
+
+    /** With TLS, throws unless the common name of the peer's certificate is {@code nodeId}. */
+    final void checkPeerCertificate(String nodeId) throws IOException {
+        SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
+        if (sslHandler == null) {
+            return;
+        }
+        String subject = sslHandler.engine().getSession().getPeerPrincipal().getName();
+        try {
+            if (!new LdapName(subject).getRdns().contains(new Rdn("CN", nodeId))) {
+                throw new IOException("the certificate of '" + subject + "' does not belong to node " + nodeId);
+            }
+        } catch (InvalidNameException e) {
+            throw new IOException("cannot parse the certificate subject '" + subject + "'", e);
+        }
     }
 
     /** Queues a frame from any thread. Returns false if the queue is full. */

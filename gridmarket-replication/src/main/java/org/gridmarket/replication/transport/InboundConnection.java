@@ -70,13 +70,18 @@ final class InboundConnection extends Connection {
     private String checkHandshake(Frame frame) throws IOException {
         String handshake =
                 frame.kind() == Frame.Kind.HANDSHAKE ? frame.payload().toStringUtf8() : "";
-        if (!handshake.startsWith(expectedHandshakePrefix)) {
-            String reason = "expected handshake '" + expectedHandshakePrefix + "...'";
-            enqueueFrame(Frame.createConnectionFrame(Frame.Kind.HANDSHAKE_REJECTION, reason));
+        try {
+            if (!handshake.startsWith(expectedHandshakePrefix)) {
+                throw new IOException("expected handshake '" + expectedHandshakePrefix + "...'");
+            }
+            String claimedId = handshake.substring(expectedHandshakePrefix.length());
+            checkPeerCertificate(claimedId);
+            return claimedId;
+        } catch (IOException e) {
+            enqueueFrame(Frame.createConnectionFrame(Frame.Kind.HANDSHAKE_REJECTION, String.valueOf(e.getMessage())));
             flushQueue();
-            throw new IOException(reason);
+            throw e;
         }
-        return handshake.substring(expectedHandshakePrefix.length());
     }
 
     private void dispatchMessage(String sender, Frame frame) {

@@ -88,7 +88,7 @@ public final class NodeTransport implements AutoCloseable {
      * Sends a request. The future fails with {@link IOException} or {@link java.util.concurrent.TimeoutException}, and
      * usually completes on the event loop.
      *
-     * @param timeout excludes the time to open a connection, which is at most 2 s
+     * @param timeout excludes the time to open a connection, which is at most 2 s, plus 5 s for TLS
      */
     public CompletableFuture<ByteString> sendRequest(
             String nodeId, ChannelType channelType, ByteString payload, Duration timeout) {

@@ -3,6 +3,8 @@ package org.gridmarket.replication.transport;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -50,21 +52,32 @@ final class OutboundConnection extends Connection {
 
     void connect(TransportConfig config, InetSocketAddress address) {
         TransportConfig.Tls tls = config.tls();
-        installPipeline(
-                tls == null
-                        ? null
-                        : tls.clientContext().newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+        SslHandler sslHandler = null;
+        if (tls != null) {
+            sslHandler = tls.clientContext().newHandler(channel.alloc(), address.getHostString(), address.getPort());
+            sslHandler.setHandshakeTimeoutMillis(SILENT_INTERVALS_BEFORE_CLOSE * LIVENESS_INTERVAL_MILLIS);
+        }
+        installPipeline(sslHandler);
         channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         String handshake = formatHandshakePrefix(config.clusterId(), peerId) + config.nodeId();
         enqueueFrame(Frame.createConnectionFrame(Frame.Kind.HANDSHAKE, handshake));
         config.eventLoopGroup().register(channel);
         channel.connect(address).addListener(connected -> {
-            if (connected.isSuccess()) {
-                flushQueue();
-            } else {
+            if (!connected.isSuccess()) {
                 fail(String.valueOf(connected.cause()));
+            } else if (tls == null) {
+                flushQueue();
             }
         });
+    }
+
+    /** With TLS, nothing is sent before the peer has proved its node id. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            checkPeerCertificate(peerId);
+            flushQueue();
+        }
     }
 
     /** Returns whether this connection has failed and is old enough for another attempt. */

@@ -131,14 +131,24 @@ class NodeTransportTest {
     @Test
     void mutualTlsRequiresCertificateOfTheClusterAuthority() throws Exception {
         X509Bundle authority = createAuthority();
-        startEchoNode("b", createTls(authority, authority));
+        startEchoNode("b", createTls("b", authority, authority));
 
-        assertThat(requestEcho(startEchoNode("a", createTls(authority, authority)), "b")
+        assertThat(requestEcho(startEchoNode("a", createTls("a", authority, authority)), "b")
                         .join())
                 .isEqualTo(PAYLOAD);
-        assertThatThrownBy(requestEcho(startEchoNode("c", createTls(createAuthority(), authority)), "b")::join)
+        assertThatThrownBy(requestEcho(startEchoNode("c", createTls("c", createAuthority(), authority)), "b")::join)
                 .hasCauseInstanceOf(IOException.class);
         assertThatThrownBy(requestEcho(startEchoNode("d", null), "b")::join).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void mutualTlsRequiresCertificateOfTheNamedNodeAtBothEnds() throws Exception {
+        X509Bundle authority = createAuthority();
+        NodeTransport correct = startEchoNode("a", createTls("a", authority, authority));
+        NodeTransport misconfigured = startEchoNode("b", createTls("c", authority, authority));
+
+        assertThatThrownBy(requestEcho(misconfigured, "a")::join).hasMessageContaining("does not belong to node b");
+        assertThatThrownBy(requestEcho(correct, "b")::join).hasMessageContaining("does not belong to node b");
     }
 
     private static X509Bundle createAuthority() throws Exception {
@@ -148,9 +158,10 @@ class NodeTransportTest {
                 .buildSelfSigned();
     }
 
-    private static TransportConfig.Tls createTls(X509Bundle issuer, X509Bundle trusted) throws Exception {
+    private static TransportConfig.Tls createTls(String nodeId, X509Bundle issuer, X509Bundle trusted)
+            throws Exception {
         KeyManagerFactory keys = new CertificateBuilder()
-                .subject("CN=node")
+                .subject("CN=" + nodeId + ",O=test")
                 .addSanDnsName("localhost")
                 .addSanIpAddress(InetAddress.getLoopbackAddress())
                 .buildIssuedBy(issuer)
