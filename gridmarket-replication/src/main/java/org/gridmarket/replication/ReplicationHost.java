@@ -16,12 +16,17 @@ import java.util.function.Supplier;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftMessages;
+import org.gridmarket.replication.raft.SignalGuard;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 
 /** Runs the replicas of one node over its transport. */
 public final class ReplicationHost implements AutoCloseable {
     private static final int MAX_CONCURRENT_PEER_READS = 64;
+
+    static {
+        SignalGuard.initializeLibrary();
+    }
 
     private final NodeTransport transport;
     private final ReplicationOptions options;
