@@ -19,6 +19,7 @@ import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.SnapshotScrubber;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +33,19 @@ final class ReplicaRun<C> {
     private static final long PROBE_INTERVAL_MILLIS = 100;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
+    /**
+     * Damage that a run must repair.
+     *
+     * @param lastPosition the end of the damaged log, or {@link LogPosition#EMPTY} if it could not be loaded
+     */
+    record Damage(CorruptDataException cause, LogPosition lastPosition) {}
+
     private final ReplicaConfig<C> config;
     private final String nodeId;
     private final CompletableFuture<Throwable> termination = new CompletableFuture<>();
 
     /** While set, the directory holds damaged data, which is neither opened nor reported to peers. */
-    private @Nullable CorruptDataException damage;
+    private @Nullable Damage damage;
 
     private volatile @Nullable ReplicaStorage storage;
     private volatile @Nullable RaftNode<C> node;
@@ -45,7 +53,7 @@ final class ReplicaRun<C> {
     private volatile List<String> missingMembers = List.of();
     private volatile String waitingFor = "its log to load";
 
-    ReplicaRun(ReplicaConfig<C> config, @Nullable CorruptDataException damage) {
+    ReplicaRun(ReplicaConfig<C> config, @Nullable Damage damage) {
         this.config = config;
         this.nodeId = config.transport().getNodeId();
         this.damage = damage;
@@ -76,8 +84,11 @@ final class ReplicaRun<C> {
 
     /** After {@link #execute}, returns the damage that the next run must repair. */
     @Nullable
-    CorruptDataException getDamage() {
-        return termination.join() instanceof CorruptDataException cause ? cause : damage;
+    Damage getDamage() {
+        ReplicaStorage loaded = storage;
+        return termination.join() instanceof CorruptDataException cause
+                ? new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition())
+                : damage;
     }
 
     /** Returns null unless Raft is running. */
@@ -93,7 +104,7 @@ final class ReplicaRun<C> {
             }
         } catch (CorruptDataException e) {
             LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
-            damage = e;
+            damage = new Damage(e, LogPosition.EMPTY);
         }
     }
 
@@ -116,11 +127,19 @@ final class ReplicaRun<C> {
         PeerProber prober = new PeerProber(config.transport(), config.groupId());
         ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
         do {
-            if (probePeers(prober, reports)) {
+            boolean isOverridden = overrideRequested;
+            boolean hasReports = probePeers(prober, reports);
+            // A damaged log may still hold the only copy of an acknowledged entry. Healthy peers soon pass it, in a new
+            // term.
+            if (hasReports
+                    && (damage == null
+                            || isOverridden
+                            || reports.computeTarget().position().isAtLeast(damage.lastPosition()))) {
                 return reports.computeTarget();
             }
             missingMembers = reports.listMissingMembers();
-            waitingFor = reports.describeWait() + (damage == null ? "" : ", to repair " + damage.getMessage());
+            waitingFor = (hasReports ? "a peer with a log as complete as its own" : reports.describeWait())
+                    + (damage == null ? "" : ", to repair " + damage.cause().getMessage());
         } while (!waitForTermination(PROBE_INTERVAL_MILLIS));
         return null;
     }
@@ -181,7 +200,7 @@ final class ReplicaRun<C> {
             raftNode.start();
             node = raftNode;
             monitorCatchUp(raftNode, gate);
-            termination.join();
+            scrubUntilTermination(prepared);
         } catch (IOException | RuntimeException | Error e) {
             terminate(e);
         } finally {
@@ -199,6 +218,15 @@ final class ReplicaRun<C> {
             } else if (probePeers(new PeerProber(config.transport(), config.groupId()), reports)) {
                 gate.lowerTarget(reports.computeTarget().position());
             }
+        }
+    }
+
+    private void scrubUntilTermination(ReplicaStorage prepared) throws IOException {
+        SnapshotScrubber scrubber =
+                new SnapshotScrubber(prepared.snapshots(), config.options().scrubBytesPerSecond());
+        long delayMillis = 0;
+        while (!waitForTermination(delayMillis)) {
+            delayMillis = scrubber.verifyNextFile().toMillis();
         }
     }
 
@@ -224,11 +252,7 @@ final class ReplicaRun<C> {
 
     ReplicaStatus getStatus() {
         RaftNode<C> raftNode = getNode();
-        try {
-            return raftNode != null ? raftNode.getStatus() : getStoppedStatus(false);
-        } catch (IllegalStateException stoppedMeanwhile) {
-            return getStoppedStatus(false);
-        }
+        return raftNode != null ? raftNode.getStatus() : getStoppedStatus(false);
     }
 
     ReplicaStatus getStoppedStatus(boolean closed) {

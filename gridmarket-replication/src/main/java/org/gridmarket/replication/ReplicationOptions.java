@@ -9,29 +9,52 @@ import java.time.Duration;
  * @param snapshotLogBytes a snapshot is taken after about this many bytes of entries
  * @param snapshotEntryCount a snapshot is also taken after about this many entries
  * @param archiveRetention the minimum wall-clock time for which compacted entries remain available for replay
+ * @param scrubBytesPerSecond the rate at which each replica verifies its retained files
  */
 public record ReplicationOptions(
-        Duration electionTimeout, long snapshotLogBytes, long snapshotEntryCount, Duration archiveRetention) {
-    public static final ReplicationOptions DEFAULTS =
-            new ReplicationOptions(Duration.ofSeconds(1), 128L << 20, 50_000, Duration.ofDays(7));
+        Duration electionTimeout,
+        long snapshotLogBytes,
+        long snapshotEntryCount,
+        Duration archiveRetention,
+        long scrubBytesPerSecond) {
+    /** The system properties {@code gridmarket.replication.<name>} override the values named here. */
+    public static final ReplicationOptions DEFAULTS = new ReplicationOptions(
+            Duration.ofMillis(readProperty("electionTimeoutMillis", 1000)),
+            readProperty("snapshotLogBytes", 128L << 20),
+            readProperty("snapshotEntryCount", 50_000),
+            Duration.ofDays(readProperty("archiveRetentionDays", 7)),
+            readProperty("scrubBytesPerSecond", 8 << 20));
 
     public ReplicationOptions {
         requirePositive("electionTimeout", electionTimeout.toMillis());
         requirePositive("snapshotLogBytes", snapshotLogBytes);
         requirePositive("snapshotEntryCount", snapshotEntryCount);
         requirePositive("archiveRetention", archiveRetention.toMillis());
+        requirePositive("scrubBytesPerSecond", scrubBytesPerSecond);
     }
 
     public ReplicationOptions withElectionTimeout(Duration timeout) {
-        return new ReplicationOptions(timeout, snapshotLogBytes, snapshotEntryCount, archiveRetention);
+        return new ReplicationOptions(
+                timeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond);
     }
 
     public ReplicationOptions withSnapshotThresholds(long logBytes, long entryCount) {
-        return new ReplicationOptions(electionTimeout, logBytes, entryCount, archiveRetention);
+        return new ReplicationOptions(electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond);
     }
 
     public ReplicationOptions withArchiveRetention(Duration retention) {
-        return new ReplicationOptions(electionTimeout, snapshotLogBytes, snapshotEntryCount, retention);
+        return new ReplicationOptions(
+                electionTimeout, snapshotLogBytes, snapshotEntryCount, retention, scrubBytesPerSecond);
+    }
+
+    private static long readProperty(String name, long defaultValue) {
+        String key = "gridmarket.replication." + name;
+        String text = System.getProperty(key, Long.toString(defaultValue));
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(key + " must be an integer, but is '" + text + "'", e);
+        }
     }
 
     private static void requirePositive(String name, long value) {

@@ -61,7 +61,7 @@ class RecoveryTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"vote", ".log", "manifest", "count"})
+    @ValueSource(strings = {"vote", ".log", "manifest", "count", ".zst"})
     void damagedReplicaRecoversFromItsPeers(String fileSuffix) throws IOException {
         cluster.options = FREQUENT_SNAPSHOTS;
         startMembers();
@@ -87,6 +87,22 @@ class RecoveryTest extends ClusterFixture {
                         Duration.ofSeconds(1),
                         () -> Files.exists(cluster.getDirectory("a").resolve("quarantine"))))
                 .isFalse();
+    }
+
+    @Test
+    void damagedReplicaKeepsTheOnlyCopyOfAcknowledgedEntries() throws IOException {
+        cluster.backUpDisk("b");
+        startMembers();
+        cluster.isolateNode("c");
+        cluster.commitValues(3);
+        cluster.stopNodes("b");
+        cluster.rollBackDisk("b");
+        cluster.getNode("a").log().reportCorruption("a damaged history record");
+        cluster.reconnectNode("c");
+        cluster.startNodes("b");
+
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().startsWith("a peer with a log as complete"));
+        assertThat(cluster.getDirectory("a").resolve("quarantine")).doesNotExist();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public final class SegmentedLog implements Closeable {
     private final Path directory;
     private final long segmentBytes;
     private final NavigableMap<Long, Segment> segments = new TreeMap<>();
-    private final NavigableMap<Long, LogRecord> membershipRecords = new TreeMap<>();
+    private final NavigableMap<Long, LogRecord> membershipRecords = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, LogRecord> cachedRecords = new TreeMap<>();
     private volatile LogPosition lastPosition = LogPosition.EMPTY;
 
@@ -84,7 +85,8 @@ public final class SegmentedLog implements Closeable {
         return lastPosition.index() == 0;
     }
 
-    public synchronized List<LogRecord> getMembershipRecords() {
+    /** Takes no lock, because a truncation holds it during an fsync. */
+    public List<LogRecord> getMembershipRecords() {
         return List.copyOf(membershipRecords.values());
     }
 

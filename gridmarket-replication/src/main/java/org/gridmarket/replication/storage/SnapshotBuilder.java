@@ -3,12 +3,12 @@ package org.gridmarket.replication.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -46,22 +46,21 @@ public final class SnapshotBuilder {
 
     /** Returns the directory for the state machine's files. */
     public Path getDirectory() {
-        return staged.getSubdirectory(SnapshotFile.Kind.STATE, index);
+        return staged.getStateDirectory(index);
     }
 
     /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. */
     public void addAppendOnlyFile(Path path, long lengthBytes) throws IOException {
         SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
-        boolean isUnchanged = known != null
-                && known.getLengthBytes() == lengthBytes
-                && Files.isSameFile(path, previous.getPath(known));
-        if (known != null && !isUnchanged) {
+        if (known != null && known.getLengthBytes() == lengthBytes) {
+            files.add(known.toBuilder().setSnapshotIndex(index).build());
+            return;
+        }
+        if (known != null) {
             // The new checksum must not legitimize damage to the bytes that the old one covered.
             previous.verifyFile(known);
         }
-        SnapshotFile file = known != null && isUnchanged
-                ? known.toBuilder().setSnapshotIndex(index).build()
-                : syncFile(SnapshotFile.Kind.APPEND_ONLY, path, lengthBytes);
+        SnapshotFile file = syncFile(SnapshotFile.Kind.APPEND_ONLY, path, lengthBytes);
         staged.linkFile(file, path);
         files.add(file);
     }
@@ -76,18 +75,17 @@ public final class SnapshotBuilder {
                 .addAllFiles(linkRetainedFiles())
                 .addAllFiles(files)
                 .build();
-        StoredSnapshot completed = new StoredSnapshot(staged.directory(), manifest);
-        // Old files are rarely read, so each snapshot verifies a random one to find latent damage.
-        completed.verifyFile(manifest.getFiles(ThreadLocalRandom.current().nextInt(manifest.getFilesCount())));
-        storage.snapshots().commitSnapshot(completed);
+        storage.snapshots().commitSnapshot(new StoredSnapshot(staged.directory(), manifest));
     }
 
     private SnapshotFile archiveLog() throws IOException {
-        Path directory = Files.createDirectories(staged.getSubdirectory(SnapshotFile.Kind.ARCHIVE, index));
+
         long firstIndex = previous.manifest().getIndex() + 1;
-        Path path = directory.resolve(DurableFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
+        Path path = staged.directory().resolve(DurableFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
         ArchiveFiles.writeRecords(path, storage.log(), firstIndex, index);
-        return syncFile(SnapshotFile.Kind.ARCHIVE, path, Files.size(path));
+        SnapshotFile file = syncFile(SnapshotFile.Kind.ARCHIVE, path, Files.size(path));
+        Files.move(path, staged.getPath(file), StandardCopyOption.ATOMIC_MOVE);
+        return file;
     }
 
     private List<SnapshotFile> linkRetainedFiles() throws IOException {
@@ -96,7 +94,9 @@ public final class SnapshotBuilder {
                         RetentionPolicy.isRetained(file, staged.manifest().getKeptSnapshotsList()))
                 .toList();
         for (SnapshotFile file : retained) {
-            staged.linkFile(file, previous.getPath(file));
+            if (!StoredSnapshot.isShared(file)) {
+                staged.linkFile(file, previous.getPath(file));
+            }
         }
         return retained;
     }

@@ -5,8 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Set;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
@@ -23,7 +22,6 @@ public final class SnapshotImporter {
 
     private final SnapshotStore store;
     private final FileFetcher fetcher;
-    private final Map<Path, Path> localFilesByDownloadPath = new HashMap<>();
 
     public SnapshotImporter(SnapshotStore store, FileFetcher fetcher) {
         this.store = store;
@@ -32,29 +30,26 @@ public final class SnapshotImporter {
 
     public StoredSnapshot importSnapshot(SnapshotManifest manifest) throws IOException {
         StoredSnapshot local = store.getLatest();
-        if (local != null) {
-            if (local.manifest().getIndex() == manifest.getIndex()) {
-                return local;
-            }
-            for (SnapshotFile file : local.manifest().getFilesList()) {
-                localFilesByDownloadPath.put(getDownloadPath(file), local.getPath(file));
-            }
+        if (local != null && local.manifest().getIndex() == manifest.getIndex()) {
+            return local;
         }
-        Files.createDirectories(store.getDownloadDirectory());
+        Set<Path> localPaths = local == null ? Set.of() : local.listSharedPaths();
         StoredSnapshot staged = store.stageSnapshot(manifest);
         for (int fileIndex = 0; fileIndex < manifest.getFilesCount(); fileIndex++) {
             SnapshotFile file = manifest.getFiles(fileIndex);
-            staged.linkFile(file, obtainFile(file, fileIndex));
+            checkName(file);
+            Path downloadPath = staged.getSharedPath(file);
+            if (!localPaths.contains(downloadPath) && !StoredSnapshot.hasContent(downloadPath, file)) {
+                downloadFile(file, fileIndex, downloadPath);
+            }
+            if (!StoredSnapshot.isShared(file)) {
+                staged.linkFile(file, downloadPath);
+            }
         }
         return store.commitSnapshot(staged);
     }
 
-    private Path obtainFile(SnapshotFile file, int fileIndex) throws IOException {
-        Path downloadPath = getDownloadPath(file);
-        Path existing = localFilesByDownloadPath.getOrDefault(downloadPath, downloadPath);
-        if (StoredSnapshot.hasContent(existing, file)) {
-            return existing;
-        }
+    private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
         Path partialFile = downloadPath.resolveSibling("partial");
         try (OutputStream output = Files.newOutputStream(partialFile)) {
             fetcher.fetchFile(fileIndex, output);
@@ -63,15 +58,12 @@ public final class SnapshotImporter {
             throw new IOException(downloadPath + ": checksum mismatch after the download");
         }
         DurableFiles.syncPath(partialFile);
-        return Files.move(partialFile, downloadPath, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(partialFile, downloadPath, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private Path getDownloadPath(SnapshotFile file) throws IOException {
+    private static void checkName(SnapshotFile file) throws IOException {
         if (file.getName().contains("/") || file.getName().contains("\\")) {
             throw new IOException("snapshot file name '" + file.getName() + "' contains a path separator");
         }
-        return store.getDownloadDirectory()
-                .resolve(file.getKind() + "-" + file.getLengthBytes() + "-" + Integer.toHexString(file.getCrc32C())
-                        + "-" + file.getName());
     }
 }

@@ -4,11 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import org.gridmarket.replication.proto.SnapshotFile;
+import java.util.Set;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.jspecify.annotations.Nullable;
 
@@ -56,15 +57,16 @@ public final class SnapshotStore {
                 .findAny();
     }
 
-    Path getDownloadDirectory() {
-        return directory.resolve("download");
+    private Path getSharedDirectory() {
+        return directory.resolve(StoredSnapshot.SHARED_DIRECTORY_NAME);
     }
 
     /** Starts a snapshot in the staging directory. The caller adds the files. */
     StoredSnapshot stageSnapshot(SnapshotManifest manifest) throws IOException {
         deleteStagedSnapshot();
         StoredSnapshot staged = new StoredSnapshot(getStagingDirectory(), manifest);
-        Files.createDirectories(staged.getSubdirectory(SnapshotFile.Kind.STATE, manifest.getIndex()));
+        DurableFiles.createDirectories(getSharedDirectory());
+        Files.createDirectories(staged.getStateDirectory(manifest.getIndex()));
         return staged;
     }
 
@@ -92,7 +94,21 @@ public final class SnapshotStore {
                 DurableFiles.deleteRecursively(older.getValue());
             }
         }
-        DurableFiles.deleteRecursively(getDownloadDirectory());
+        deleteUnusedSharedFiles(committed);
         return committed;
+    }
+
+    private void deleteUnusedSharedFiles(StoredSnapshot committed) throws IOException {
+        Set<Path> usedPaths = new HashSet<>(committed.listSharedPaths());
+        listPinnedSnapshots().forEach(pinned -> usedPaths.addAll(pinned.listSharedPaths()));
+        for (Path path : DurableFiles.listDirectory(getSharedDirectory())) {
+            if (!usedPaths.contains(path)) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    private synchronized List<StoredSnapshot> listPinnedSnapshots() {
+        return List.copyOf(pinnedSnapshots);
     }
 }

@@ -7,14 +7,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
 /**
- * A snapshot directory. It is self-contained: besides its own state it holds the archive and the kept snapshots, as hard
- * links shared with its predecessor. Copying it to another replica therefore carries everything that replay needs.
+ * A snapshot: a directory with its manifest and state, and the archive and append-only files that the manifest names.
+ * Those lie beside it in one directory for all snapshots, named by content, so a new snapshot does not touch the ones
+ * that it retains. Copying a manifest's files to another replica carries everything that replay needs.
  */
 public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
+    static final String SHARED_DIRECTORY_NAME = "shared";
+
     private static final String MANIFEST_FILE_NAME = "manifest";
 
     /** Reads a snapshot. Checks the length of every file, and the checksums of the state that will be restored. */
@@ -35,6 +40,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
 
     /** Writes the manifest and fsyncs the directories. The files must be durable already. */
     void saveManifest() throws IOException {
+        DurableFiles.syncPath(directory.resolveSibling(SHARED_DIRECTORY_NAME));
         for (Path subdirectory : DurableFiles.listDirectory(directory)) {
             DurableFiles.syncPath(subdirectory);
         }
@@ -52,7 +58,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
     }
 
     public Path getStateDirectory(long snapshotIndex) {
-        return getSubdirectory(SnapshotFile.Kind.STATE, snapshotIndex);
+        return directory.resolve("state-" + snapshotIndex);
     }
 
     /** Replaces the content of {@code targetDirectory} by hard links to, or copies of, one snapshot's append-only files. */
@@ -78,22 +84,33 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
                 .toList();
     }
 
-    Path getSubdirectory(SnapshotFile.Kind kind, long snapshotIndex) {
-        return directory.resolve(
-                switch (kind) {
-                    case STATE -> "state-" + snapshotIndex;
-                    case APPEND_ONLY -> "append-only-" + snapshotIndex;
-                    case ARCHIVE -> "archive";
-                    case UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of snapshot file");
-                });
-    }
-
     Path getPath(SnapshotFile file) {
-        return getSubdirectory(file.getKind(), file.getSnapshotIndex()).resolve(file.getName());
+        return isShared(file)
+                ? getSharedPath(file)
+                : getStateDirectory(file.getSnapshotIndex()).resolve(file.getName());
     }
 
+    static boolean isShared(SnapshotFile file) {
+        return file.getKind() != SnapshotFile.Kind.STATE;
+    }
+
+    Path getSharedPath(SnapshotFile file) {
+        return directory
+                .resolveSibling(SHARED_DIRECTORY_NAME)
+                .resolve(file.getLengthBytes() + "-" + Integer.toHexString(file.getCrc32C()) + "-" + file.getName());
+    }
+
+    Set<Path> listSharedPaths() {
+        return manifest.getFilesList().stream()
+                .filter(StoredSnapshot::isShared)
+                .map(this::getSharedPath)
+                .collect(Collectors.toSet());
+    }
+
+    /** Replaces any file that an interrupted snapshot left under the same name. */
     void linkFile(SnapshotFile file, Path existingFile) throws IOException {
-        Files.createDirectories(getSubdirectory(file.getKind(), file.getSnapshotIndex()));
+        Files.createDirectories(DurableFiles.getParent(getPath(file)));
+        Files.deleteIfExists(getPath(file));
         Files.createLink(getPath(file), existingFile);
     }
 

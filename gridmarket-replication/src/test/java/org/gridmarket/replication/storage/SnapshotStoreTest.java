@@ -48,6 +48,23 @@ class SnapshotStoreTest {
     }
 
     @Test
+    void keepsRetainedFilesInPlaceAndExpiredOnesWhilePinned() throws IOException {
+        try (ReplicaStorage storage = openStorage("a")) {
+            saveSnapshot(storage, 0);
+            StoredSnapshot pinned = storage.snapshots().pinLatest();
+            Path archive = pinned.getPath(
+                    pinned.listFiles(SnapshotFile.Kind.ARCHIVE, 1).get(0));
+            assertThat(saveSnapshot(storage, 100).listSharedPaths()).contains(archive);
+
+            assertThat(saveSnapshot(storage, 200).listSharedPaths()).doesNotContain(archive);
+            assertThat(archive).exists();
+            storage.snapshots().unpinSnapshot(pinned);
+            saveSnapshot(storage, 201);
+            assertThat(archive).doesNotExist();
+        }
+    }
+
+    @Test
     void retainsBetweenOneAndTwoPeriods() throws IOException {
         try (ReplicaStorage storage = openStorage("a")) {
             for (long nowMillis : new long[] {0, 50, 100, 199}) {
