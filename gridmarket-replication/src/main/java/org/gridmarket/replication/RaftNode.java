@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -138,8 +137,8 @@ final class RaftNode<C> {
 
     CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        node.changePeers(
-                new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds))), RaftStatuses.toClosure(result));
+        Configuration members = new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds)));
+        context.workers().execute(() -> node.changePeers(members, RaftStatuses.toClosure(result)));
         return result;
     }
 
@@ -183,7 +182,7 @@ final class RaftNode<C> {
         return endpoint.getLeaderId();
     }
 
-    /** Throws {@link IllegalStateException} if the node has stopped. */
+    /** Takes no lock of the library, which holds its lock while it writes a vote: callers include event loops. */
     ReplicaStatus getStatus() {
         ReplicaStorage storage = context.storage();
         List<String> members = Memberships.listMembers(storage.getMembership());
@@ -195,9 +194,9 @@ final class RaftNode<C> {
                 storage.getTerm(),
                 leaderId,
                 members,
-                listUnresponsiveFollowers(),
+                state == ReplicaStatus.State.LEADER ? listUnresponsiveFollowers(members) : List.of(),
                 storage.getLastPosition().index(),
-                node.getLastAppliedLogIndex(),
+                driver.getAppliedIndex(),
                 storage.snapshots().getLatestPosition().index(),
                 describeWait(state, members, leaderId));
     }
@@ -209,16 +208,10 @@ final class RaftNode<C> {
         return driver.isLeading() && node.isLeader(false) ? ReplicaStatus.State.LEADER : ReplicaStatus.State.FOLLOWER;
     }
 
-    private List<String> listUnresponsiveFollowers() {
-        try {
-            List<PeerId> alivePeers = node.listAlivePeers();
-            return node.listPeers().stream()
-                    .filter(peer -> !alivePeers.contains(peer))
-                    .map(RaftConversions::toNodeId)
-                    .toList();
-        } catch (IllegalStateException notLeader) {
-            return List.of();
-        }
+    private List<String> listUnresponsiveFollowers(List<String> members) {
+        return members.stream()
+                .filter(member -> !member.equals(context.transport().getNodeId()) && !endpoint.isResponding(member))
+                .toList();
     }
 
     private String describeWait(ReplicaStatus.State state, List<String> members, @Nullable String leaderId) {

@@ -6,8 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of a Raft group. All methods are thread-safe, and none but {@link #close} blocks for longer than the
- * fsync of a vote. Futures fail with {@link
+ * One replica of a Raft group. All methods are thread-safe, and only {@link #close} blocks. Futures fail with {@link
  * ReplicationException} and complete on internal threads, which their callbacks must not block.
  *
  * @param <C> the context that a proposer attaches to an entry

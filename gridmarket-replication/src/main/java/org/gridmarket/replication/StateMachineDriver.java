@@ -37,6 +37,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final Duration archiveRetention;
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private volatile boolean leading;
+    private volatile long appliedIndex;
 
     StateMachineDriver(
             ReplicaContext context,
@@ -54,6 +55,10 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     boolean isLeading() {
         return leading;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
     }
 
     @Override
@@ -76,6 +81,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         ByteBuffer data = entry.getData().slice();
         snapshotTrigger.recordEntry(data.remaining());
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
+        appliedIndex = entry.getIndex();
     }
 
     @Override
@@ -118,7 +124,10 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     public boolean onSnapshotLoad(SnapshotReader reader) {
         snapshotTrigger.resetThresholds();
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
-        return context.runOrFail(() -> stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot)));
+        return context.runOrFail(() -> {
+            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
+            appliedIndex = snapshot.getPosition().index();
+        });
     }
 
     @Override

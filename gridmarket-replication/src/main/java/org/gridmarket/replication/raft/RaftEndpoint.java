@@ -17,7 +17,9 @@ import com.google.protobuf.Message;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +44,8 @@ public final class RaftEndpoint {
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RejoinGate gate;
+    private final PreVoteArbiter arbiter;
+    private final Map<String, Long> responseNanosByPeerId = new ConcurrentHashMap<>();
     private final Semaphore requestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
     /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
     private final ExecutorService executor;
@@ -52,6 +56,8 @@ public final class RaftEndpoint {
         this.context = context;
         this.node = node;
         this.gate = gate;
+        this.arbiter =
+                new PreVoteArbiter(context.transport().getNodeId(), context.electionTimeout(), System.nanoTime());
         this.executor = Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-" + context.groupId(), true));
     }
 
@@ -61,18 +67,29 @@ public final class RaftEndpoint {
             return context.transport().getNodeId();
         }
         LeaderContact contact = leaderContact;
-        long timeoutNanos = context.electionTimeout().toNanos();
-        return contact != null && System.nanoTime() - contact.receivedNanos() < timeoutNanos
-                ? contact.leaderId()
-                : null;
+        return contact != null && isRecent(contact.receivedNanos()) ? contact.leaderId() : null;
+    }
+
+    /** Returns whether {@code peerId} has answered a request within the election timeout. Takes no lock. */
+    public boolean isResponding(String peerId) {
+        Long responseNanos = responseNanosByPeerId.get(peerId);
+        return responseNanos != null && isRecent(responseNanos);
+    }
+
+    private boolean isRecent(long nanos) {
+        return System.nanoTime() - nanos < context.electionTimeout().toNanos();
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
-        CompletableFuture<ByteString> response = request instanceof RequestVoteRequest && !gate.isOpen()
-                ? CompletableFuture.failedFuture(new IOException("cannot campaign before catching up"))
+        CompletableFuture<ByteString> response = request instanceof RequestVoteRequest vote && !mayCampaign(vote)
+                ? CompletableFuture.failedFuture(
+                        new IOException("cannot campaign while catching up or deferring to a rival"))
                 : context.transport().sendRequest(peerId, ChannelType.RAFT, RaftMessages.encode(request), timeout);
         response.whenCompleteAsync(
                 (payload, error) -> {
+                    if (error == null) {
+                        responseNanosByPeerId.put(peerId, System.nanoTime());
+                    }
                     try {
                         callback.complete(error == null ? RaftMessages.decode(payload) : null, error);
                     } catch (IOException e) {
@@ -80,6 +97,10 @@ public final class RaftEndpoint {
                     }
                 },
                 executor);
+    }
+
+    private boolean mayCampaign(RequestVoteRequest vote) {
+        return gate.isOpen() && (!vote.getPreVote() || arbiter.tryCampaign(System.nanoTime()));
     }
 
     public CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
@@ -116,9 +137,7 @@ public final class RaftEndpoint {
             recordLeaderContact(senderId, install.getTerm());
             return node.handleInstallSnapshot(install, done);
         } else if (request instanceof RequestVoteRequest vote) {
-            requireGate(gate.allowsVote(
-                    new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()), getLeaderId() != null));
-            return vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+            return handleVoteRequest(senderId, vote);
         } else if (request instanceof TimeoutNowRequest timeoutNow) {
             requireGate(gate.isOpen());
             return node.handleTimeoutNowRequest(timeoutNow, done);
@@ -127,6 +146,21 @@ public final class RaftEndpoint {
             return null;
         }
         throw new IOException(request.getClass().getSimpleName() + " is not a request");
+    }
+
+    private Message handleVoteRequest(String senderId, RequestVoteRequest vote) throws IOException {
+        LogPosition candidatePosition = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
+        boolean hasLeader = getLeaderId() != null;
+        requireGate(gate.allowsVote(candidatePosition, hasLeader));
+        if (!vote.getPreVote()) {
+            return node.handleRequestVoteRequest(vote);
+        }
+        boolean couldWin =
+                !hasLeader && candidatePosition.isAtLeast(context.storage().getLastPosition());
+        if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), System.nanoTime())) {
+            throw new IOException("the replica is campaigning itself, and has the lower node id");
+        }
+        return node.handlePreVoteRequest(vote);
     }
 
     private static void requireGate(boolean isAllowed) throws IOException {
