@@ -23,6 +23,7 @@
     <module>gridmarket-client</module>
     <module>gridmarket-server</module>
     <module>gridmarket-simulation</module>
+    <module>gridmarket-faultcheck</module>
     <module>gridmarket-cli</module>
   </modules>
 
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>org.gridmarket</groupId>
         <artifactId>gridmarket-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-faultcheck</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,6 +22,10 @@
       <artifactId>gridmarket-simulation</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-faultcheck</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

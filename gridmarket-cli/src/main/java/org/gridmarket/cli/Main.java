@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             FleetCommand.class,
             BenchCommand.class,
+            FaultCheckCommand.class,
             MergeCommand.class,
         })
 public final class Main {

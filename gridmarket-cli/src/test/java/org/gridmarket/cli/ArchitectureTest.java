@@ -63,8 +63,8 @@ class ArchitectureTest {
     @Test
     void modulesDependInOneDirection() {
         LayeredArchitecture architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module :
-                List.of("core", "protocol", "scenario", "replication", "client", "server", "simulation", "cli")) {
+        for (String module : List.of(
+                "core", "protocol", "scenario", "replication", "client", "server", "simulation", "faultcheck", "cli")) {
             architecture = architecture.optionalLayer(module).definedBy("org.gridmarket." + module + "..");
         }
         architecture

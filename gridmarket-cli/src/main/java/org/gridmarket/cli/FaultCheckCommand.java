@@ -1,0 +1,148 @@
+package org.gridmarket.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.faultcheck.FaultCheck;
+import org.gridmarket.faultcheck.history.Findings;
+import org.gridmarket.faultcheck.history.LogCheck;
+import org.gridmarket.faultcheck.injection.Fault;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code fault-check} command. */
+@Command(
+        name = "fault-check",
+        showDefaultValues = true,
+        description =
+                "Checks the promises from the clients' side while nodes fail under load. Exits with 1 on a violation.")
+final class FaultCheckCommand implements Callable<Integer> {
+    private static final Instant CLOCK_START = Instant.parse("2027-01-12T18:00:00Z");
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = "--output-directory",
+            paramLabel = "O",
+            description = "A new directory for the record and the local nodes.")
+    private Path outputDirectory = Path.of("fault-check");
+
+    @Option(names = "--seed", paramLabel = "N", description = "Selects the traffic and the faults.")
+    private long seed = 1;
+
+    @Option(names = "--rate", paramLabel = "R", description = "Commands per second.")
+    private int commandsPerSecond = 2000;
+
+    @Option(names = "--faults", paramLabel = "N", description = "The number of faults.")
+    private int faultCount = 50;
+
+    @Option(
+            names = "--kinds",
+            split = ",",
+            paramLabel = "KIND",
+            description = "By default all of: ${COMPLETION-CANDIDATES}.")
+    private @Nullable List<Fault> kinds;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")
+    private int nodeCount = 6;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "The local nodes' first port; 0 for a free range.")
+    private int basePort;
+
+    @Option(
+            names = "--clock-speed",
+            paramLabel = "X",
+            description = "The speed of market time. With 1 it is UTC, from the nodes' wall clocks.")
+    private double clockSpeed = 60;
+
+    @Option(names = "--tls", description = "Encrypts all local connections, as between machines.")
+    private boolean tls;
+
+    @ArgGroup(heading = "For a cluster whose faults are injected from outside:%n")
+    private RemoteStep remoteStep = new RemoteStep();
+
+    @Option(names = "--duration-seconds", paramLabel = "S", description = "How long to record with --cluster.")
+    private int durationSeconds = 300;
+
+    private static final class RemoteStep {
+        @Option(
+                names = "--cluster",
+                paramLabel = "FILE",
+                description = "Records on this running, empty cluster, and injects nothing.")
+        @Nullable
+        Path clusterFile;
+
+        @Option(
+                names = "--data-directory",
+                paramLabel = "D",
+                description = "Compares the record in O with the logs of the stopped cluster in D.")
+        @Nullable
+        Path dataDirectory;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter output = spec.commandLine().getOut();
+        Findings findings = runCheck(output::println);
+        findings.formatLines().forEach(output::println);
+        output.println(
+                findings.isClean() ? "Fault check passed" : "Fault check failed; the record is in " + outputDirectory);
+        return findings.isClean() ? Main.EXIT_SUCCESS : Main.EXIT_FAILED_CHECK;
+    }
+
+    private Findings runCheck(Consumer<String> output) throws IOException, InterruptedException {
+        if (remoteStep.dataDirectory != null) {
+            Findings findings = new Findings();
+            LogCheck.checkLogs(remoteStep.dataDirectory, outputDirectory, findings);
+            return findings;
+        }
+        if (remoteStep.clusterFile != null) {
+            ClusterFile cluster = ClusterFile.read(remoteStep.clusterFile);
+            Limits.checkRange("duration in seconds", durationSeconds, 1, 86_400);
+            return new FaultCheck(outputDirectory, commandsPerSecond, seed, output)
+                    .checkRemoteCluster(cluster, Duration.ofSeconds(durationSeconds));
+        }
+        Limits.checkRange("fault count", faultCount, 1, 100_000);
+        LocalClusterOptions options = LocalClusterOptions.create(outputDirectory.resolve("cluster"))
+                .withNodeCount(nodeCount)
+                .withBasePort(basePort)
+                .withTls(tls)
+                .withClock(
+                        clockSpeed == 1
+                                ? ClockDefinition.UTC
+                                : new ClockDefinition(true, CLOCK_START.toEpochMilli(), clockSpeed));
+        List<Fault> selectedKinds = selectKinds();
+        return new FaultCheck(outputDirectory, commandsPerSecond, seed, output)
+                .checkLocalCluster(options, selectedKinds, faultCount);
+    }
+
+    private List<Fault> selectKinds() {
+        if (kinds == null) {
+            return Stream.of(Fault.values())
+                    .filter(kind -> kind.isApplicable(nodeCount))
+                    .toList();
+        }
+        for (Fault kind : kinds) {
+            if (!kind.isApplicable(nodeCount)) {
+                throw new InvalidInputException("fault " + kind + " is not possible with " + nodeCount + " nodes");
+            }
+        }
+        return kinds;
+    }
+}

@@ -1,0 +1,182 @@
+package org.gridmarket.faultcheck;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.faultcheck.history.Availability;
+import org.gridmarket.faultcheck.history.Findings;
+import org.gridmarket.faultcheck.history.HistoryChecker;
+import org.gridmarket.faultcheck.history.LogCheck;
+import org.gridmarket.faultcheck.history.Promise;
+import org.gridmarket.faultcheck.history.Recorder;
+import org.gridmarket.faultcheck.injection.ClusterObserver;
+import org.gridmarket.faultcheck.injection.Fault;
+import org.gridmarket.faultcheck.injection.FaultCluster;
+import org.gridmarket.faultcheck.injection.FaultResult;
+import org.gridmarket.faultcheck.injection.FaultSchedule;
+import org.gridmarket.faultcheck.workload.CheckScenario;
+import org.gridmarket.faultcheck.workload.Workload;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.server.launcher.ClusterMonitor;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.launcher.ScenarioLoader;
+
+/** One run of the fault check. It ends at the first violation, and leaves its record in the output directory. */
+public final class FaultCheck {
+    /** Longer than any fault, so that a command without a decision is a violation. */
+    private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    /** What happens to the cluster while the workload runs. */
+    @FunctionalInterface
+    private interface Disturbance {
+        void run(Recorder recorder) throws InterruptedException, ExecutionException;
+    }
+
+    private final Path outputDirectory;
+    private final int commandsPerSecond;
+    private final long seed;
+    private final Consumer<String> output;
+    private final Findings findings = new Findings();
+
+    public FaultCheck(Path outputDirectory, int commandsPerSecond, long seed, Consumer<String> output)
+            throws IOException {
+        Limits.checkRange("rate", commandsPerSecond, 200, 100_000);
+        if (!MoreFiles.listFiles(Files.createDirectories(outputDirectory)).isEmpty()) {
+            throw new InvalidInputException("output directory " + outputDirectory + " is not empty");
+        }
+        this.outputDirectory = outputDirectory;
+        this.commandsPerSecond = commandsPerSecond;
+        this.seed = seed;
+        this.output = output;
+    }
+
+    /** Starts a local cluster, injects the faults, and then checks its logs too. */
+    public Findings checkLocalCluster(LocalClusterOptions options, List<Fault> kinds, int faultCount)
+            throws IOException, InterruptedException {
+        CheckScenario scenario = new CheckScenario(
+                options.clock().simulated() ? options.clock().startMillis() : System.currentTimeMillis());
+        List<FaultResult> results = new ArrayList<>();
+        try (FaultCluster cluster = new FaultCluster();
+                GridClient client =
+                        createClient(cluster.startCluster(options, scenario, outputDirectory.resolve("injection")))) {
+            new ClusterMonitor(client, () -> {}).awaitHealthy();
+            recordRun(
+                    client,
+                    scenario,
+                    recorder -> new FaultSchedule(cluster, new ClusterObserver(client, recorder, findings), seed)
+                            .injectFaults(kinds, faultCount, result -> {
+                                results.add(result);
+                                output.accept(String.format(Locale.ROOT, "%4d  %s", results.size(), result));
+                            }));
+        }
+        FaultTable.formatLines(results).forEach(output);
+        if (findings.isClean()) {
+            LogCheck.checkLogs(options.directory(), outputDirectory, findings);
+        }
+        return findings;
+    }
+
+    /** Loads the check's grid into a running, empty cluster, and records while someone else injects faults. */
+    public Findings checkRemoteCluster(ClusterFile cluster, Duration duration)
+            throws IOException, InterruptedException {
+        try (GridClient client = createClient(cluster)) {
+            ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
+            if (monitor.awaitHealthy().getLoad().getPhase() == Load.Phase.LOADED) {
+                throw new InvalidInputException(
+                        "the cluster already has markets; the check needs a new one from cluster init");
+            }
+            CheckScenario scenario = new CheckScenario(
+                    Futures.await(client.getQueries().getClock()).readingMillis());
+            new ScenarioLoader(scenario).loadInto(client, monitor);
+            recordRun(client, scenario, recorder -> reportAvailability(recorder, scenario.listFeederIds(), duration));
+        }
+        return findings;
+    }
+
+    private void reportAvailability(Recorder recorder, List<String> feederIds, Duration duration)
+            throws InterruptedException {
+        output.accept("Recording for " + duration.toSeconds() + " s. Inject faults now, and heal them before the end.");
+        for (Duration elapsed = Duration.ZERO;
+                elapsed.compareTo(duration) < 0;
+                elapsed = elapsed.plus(REPORT_INTERVAL)) {
+            Availability availability = new Availability();
+            recorder.addListener(availability);
+            Thread.sleep(REPORT_INTERVAL.toMillis());
+            recorder.removeListener(availability);
+            output.accept(String.format(
+                    Locale.ROOT,
+                    "%s  longest wait %6d ms, %2d silent feeders; cut-off feeders filled %d orders and queued %d",
+                    Instant.now().truncatedTo(ChronoUnit.SECONDS),
+                    availability.getMaxLatency(feederIds).toMillis(),
+                    availability.listSilentFeeders(feederIds).size(),
+                    availability.getCutOffFillCount(),
+                    availability.getCutOffQueuedCount()));
+        }
+    }
+
+    private void recordRun(GridClient client, CheckScenario scenario, Disturbance disturbance)
+            throws IOException, InterruptedException {
+        HistoryChecker checker = new HistoryChecker(
+                findings,
+                scenario.getNetwork(),
+                Futures.await(client.getQueries().getClock()));
+        try (Recorder recorder = new Recorder(outputDirectory)) {
+            recorder.addListener(checker);
+            try (Workload workload = new Workload(client, recorder, scenario, commandsPerSecond, seed)) {
+                runUntilViolation(workload, () -> {
+                    disturbance.run(recorder);
+                    SettlementWriter.write(outputDirectory, workload.finishRun());
+                    return true;
+                });
+            }
+        }
+        checker.formatCoverage().forEach(output);
+    }
+
+    private void runUntilViolation(Workload workload, Callable<?> task) throws InterruptedException {
+        ExecutorService thread = Executors.newSingleThreadExecutor();
+        try {
+            Future<?> result = thread.submit(task);
+            while (findings.isClean() && !result.isDone()) {
+                workload.checkRunning();
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+            if (result.isDone()) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            findings.checkThat(Promise.RECOVERY, false, () -> "the run did not complete: " + e.getCause());
+        } finally {
+            thread.shutdownNow();
+            Uninterruptibles.awaitTerminationUninterruptibly(thread);
+        }
+    }
+
+    private static GridClient createClient(ClusterFile cluster) {
+        return GridClient.create(ClientOptions.of(cluster).withTimeout(CLIENT_TIMEOUT));
+    }
+}

@@ -1,0 +1,86 @@
+package org.gridmarket.faultcheck.history;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.server.audit.Audit;
+import org.gridmarket.server.audit.AuditReport;
+import org.gridmarket.server.audit.Replay;
+
+/** Runs {@code replay} and {@code audit} on a stopped cluster, and compares the results with what the clients saw. */
+public final class LogCheck {
+    private LogCheck() {}
+
+    /** Reads fills.csv and settlement.csv from {@code recordDirectory}, and writes the replay's files below it. */
+    public static void checkLogs(Path dataDirectory, Path recordDirectory, Findings findings) throws IOException {
+        Path replayDirectory = recordDirectory.resolve("replay");
+        Replay.writeResults(dataDirectory, replayDirectory);
+        compareFills(
+                recordDirectory.resolve(FillsWriter.FILE_NAME),
+                replayDirectory.resolve(FillsWriter.FILE_NAME),
+                findings);
+        Set<String> replayedRows = Set.copyOf(Files.readAllLines(replayDirectory.resolve(SettlementWriter.FILE_NAME)));
+        Files.readAllLines(recordDirectory.resolve(SettlementWriter.FILE_NAME)).stream()
+                .skip(1)
+                .forEach(row -> findings.checkThat(
+                        Promise.REPLAY, replayedRows.contains(row), () -> "replay lacks the settlement row " + row));
+
+        AuditReport report = Audit.checkCluster(dataDirectory);
+        for (Check check : Check.values()) {
+            findings.checkThat(
+                    Promise.AUDIT,
+                    report.violations().getCount(check) == 0,
+                    () -> check + ": " + report.violations().listExamples(check));
+        }
+        findings.checkThat(
+                Promise.AUDIT,
+                report.totals().skippedInputCount() == 0,
+                () -> report.totals().skippedInputCount() + " inputs made the engine throw");
+    }
+
+    /** The markets keep trading until they stop, so the replay may also have later events of each device. */
+    static void compareFills(Path recordedFile, Path replayedFile, Findings findings) throws IOException {
+        Map<String, Long> lastSequences;
+        try (Stream<FillRow> rows = readRows(recordedFile)) {
+            lastSequences = rows.collect(Collectors.toMap(FillRow::deviceId, FillRow::sequence, Math::max));
+        }
+        try (Stream<FillRow> recordedRows = readRows(recordedFile);
+                Stream<FillRow> replayedRows = readRows(replayedFile)) {
+            Iterator<FillRow> recorded = recordedRows.iterator();
+            Iterator<FillRow> replayed = replayedRows
+                    .filter(row -> row.sequence() <= lastSequences.getOrDefault(row.deviceId(), 0L))
+                    .iterator();
+            boolean isEqual = true;
+            while (isEqual && (recorded.hasNext() || replayed.hasNext())) {
+                String expected = recorded.hasNext() ? recorded.next().text() : "no row";
+                String actual = replayed.hasNext() ? replayed.next().text() : "no row";
+                isEqual = expected.equals(actual);
+                findings.checkThat(
+                        Promise.REPLAY, isEqual, () -> "clients saw " + expected + ", but replay has " + actual);
+            }
+        }
+    }
+
+    @SuppressWarnings("StreamResourceLeak") // The caller closes the stream.
+    private static Stream<FillRow> readRows(Path file) throws IOException {
+        return Files.lines(file).skip(1).map(FillRow::parse);
+    }
+
+    private record FillRow(String deviceId, long sequence, String text) {
+        /** The check's own ids need no CSV quoting. */
+        static FillRow parse(String text) {
+            List<String> fields = Splitter.on(',').limit(4).splitToList(text);
+            return new FillRow(fields.get(1), Long.parseLong(fields.get(2)), text);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package org.gridmarket.faultcheck.history;
+
+import java.util.List;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventPage;
+import org.gridmarket.client.Settlement;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.DecodedEvent;
+
+/**
+ * Something that a client sent or received. A request is recorded before it is sent and a response after it arrives, so
+ * the order of the record is a real-time order.
+ */
+public sealed interface Observation {
+    /** Why a command is sent, which determines the only correct result. */
+    enum Intent {
+        /** The device's next command. */
+        NEW,
+        /** A command whose decision has already arrived. */
+        REPEAT,
+        /** The sequence of a decided command, with another payload. */
+        CONFLICT,
+        /** A sequence that the device never reaches. */
+        GAP
+    }
+
+    record CommandSent(Intent intent, String feederId, Command command, long nanos) implements Observation {}
+
+    record CommandAnswered(CommandSent request, CommandResult result, long nanos) implements Observation {}
+
+    /** An event from the subscription that stays open through all faults. */
+    record EventDelivered(int shardId, DecodedEvent event) implements Observation {}
+
+    /** An event from a second subscription, which reads the whole history after the last fault. */
+    record EventRedelivered(DecodedEvent event) implements Observation {}
+
+    /** A device has at most one such request in progress. */
+    record PageRequested(String deviceId, long afterSequence) implements Observation {}
+
+    record PageReceived(PageRequested request, EventPage page) implements Observation {}
+
+    record QuoteReceived(Quote quote, long nanos) implements Observation {}
+
+    record LimitRequested(Operation.SetLimit limit) implements Observation {}
+
+    record SlotLimits(long startMillis, long importLimitWatts, long exportLimitWatts) {}
+
+    /** The market has acknowledged {@code limit}, then reported no pending change and these limits. */
+    record LimitEffective(Operation.SetLimit limit, List<SlotLimits> futureSlots) implements Observation {}
+
+    /** Starts a check of the flows that are committed at this instant. */
+    record FlowSampleStarted() implements Observation {}
+
+    /** Every event that was committed at the last {@link FlowSampleStarted} has now been delivered. */
+    record FlowSampleEnded() implements Observation {}
+
+    record SettlementRequested() implements Observation {}
+
+    /** Every event that {@code settlement} covers has been delivered. */
+    record SettlementReceived(Settlement settlement) implements Observation {}
+
+    /**
+     * Both subscriptions have passed every event that existed at {@link SettlementRequested}, when every shard's clock had
+     * reached {@code marketMillis}.
+     */
+    record RunEnded(long marketMillis) implements Observation {}
+}

@@ -1,0 +1,27 @@
+package org.gridmarket.faultcheck.history;
+
+/** A promise that the record of a run is checked against. */
+public enum Promise {
+    DURABILITY("no acknowledged decision or delivered event is lost or changed"),
+    EXACTLY_ONCE("each command executes once, and a repeat gets the first decision"),
+    EVENT_ORDER("each device's events arrive gapless and in order"),
+    LINEARIZABLE_READS("a read reflects everything acknowledged before it"),
+    LIMITS("committed flow stays within every effective limit"),
+    QUOTES("a quote version has one set of prices, which bind for at most 1 s"),
+    CLOCK("market time neither goes back nor runs ahead"),
+    MONEY("settlement balances, and equals the charges that devices saw"),
+    CUT_OFF_TRADING("cut-off feeders keep filling, and queue the rest"),
+    RECOVERY("the cluster recovers from each fault without an operator"),
+    REPLAY("replay reproduces the fills and settlement that clients saw"),
+    AUDIT("the audit of the logs is clean");
+
+    private final String description;
+
+    Promise(String description) {
+        this.description = description;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}

@@ -1,0 +1,2 @@
+/** The record of what clients observe, and one check for each promise. */
+package org.gridmarket.faultcheck.history;

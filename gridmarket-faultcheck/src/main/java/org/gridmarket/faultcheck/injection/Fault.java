@@ -1,0 +1,58 @@
+package org.gridmarket.faultcheck.injection;
+
+import java.io.IOException;
+import org.gridmarket.server.placement.CellLayout;
+
+/** The kinds of fault. Each one injects itself, holds for a while, and then removes its cause. */
+public enum Fault {
+    KILL_LEADER(ProcessFaults::killLeader),
+    KILL_DURING_RECOVERY(ProcessFaults::killDuringRecovery),
+    PAUSE_LEADER(ProcessFaults::pauseLeader),
+    PAUSE_LEADER_BRIEFLY(ProcessFaults::pauseLeaderBriefly),
+    POWER_LOSS(ProcessFaults::cutPower),
+    CLOCK_JUMP(ProcessFaults::shiftClock),
+    RESTART_ALL(ProcessFaults::restartAll),
+    ISOLATE_LEADER(NetworkFaults::isolateLeader),
+    BLOCK_LEADER_OUTPUT(NetworkFaults::blockLeaderOutput),
+    BLOCK_LEADER_INPUT(NetworkFaults::blockLeaderInput),
+    CUT_ONE_LINK(NetworkFaults::cutOneLink),
+    CLOSE_CONNECTIONS(NetworkFaults::closeConnections),
+    CUT_PARENTS(NetworkFaults::cutParents),
+    OLD_DISK(DiskFaults::restoreOldDisk),
+    EMPTY_DISK(DiskFaults::eraseDisk),
+    OLD_DISK_PARTITIONED(target -> DiskFaults.loseDiskBehindPartition(target, false)),
+    EMPTY_DISK_PARTITIONED(target -> DiskFaults.loseDiskBehindPartition(target, true)),
+    OLD_DISK_FULL_RESTART(DiskFaults::restartAllWithOldDisk),
+    EMPTY_DISKS_IN_TURN(DiskFaults::eraseAllInTurn),
+    TORN_LOG(DiskFaults::tearLog),
+    CORRUPT_FILE(DiskFaults::corruptFile),
+    SLOW_DISK(DiskFaults::delaySyncs),
+    STALLED_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.SYNC_DELAY_MILLIS, Long.MAX_VALUE)),
+    FULL_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_DISK_FULL, 1)),
+    FAILING_FSYNC(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_SYNC_FAILING, 1));
+
+    @FunctionalInterface
+    private interface Procedure {
+        void run(Target target) throws IOException, InterruptedException;
+    }
+
+    @SuppressWarnings("ImmutableEnumChecker") // The procedures have no state.
+    private final Procedure procedure;
+
+    Fault(Procedure procedure) {
+        this.procedure = procedure;
+    }
+
+    /** Returns whether the fault affects all cells. Other faults run in several cells at once. */
+    boolean isClusterWide() {
+        return this == RESTART_ALL || this == CUT_PARENTS;
+    }
+
+    public boolean isApplicable(int nodeCount) {
+        return this != CUT_PARENTS || nodeCount >= 2 * CellLayout.CELL_SIZE;
+    }
+
+    void injectInto(Target target) throws IOException, InterruptedException {
+        procedure.run(target);
+    }
+}

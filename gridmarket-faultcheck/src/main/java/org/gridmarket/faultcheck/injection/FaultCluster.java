@@ -1,0 +1,83 @@
+package org.gridmarket.faultcheck.injection;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.node.NodeBundle;
+
+/** A local cluster whose nodes run with the shim and talk to each other through proxies. */
+public final class FaultCluster implements Closeable {
+    /** Small processes that start quickly, and take a snapshot every few seconds so that faults interrupt some. */
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-Xmx512m",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TieredStopAtLevel=1",
+            "-Dgridmarket.replication.snapshotLogBytes=" + (1 << 20),
+            "-Dgridmarket.replication.scrubBytesPerSecond=" + (1 << 30),
+            "-Dorg.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl=info",
+            "-Xlog:cds=error",
+            NodeProcess.WRITE_CLASS_ARCHIVE);
+
+    private final PeerNetwork network = new PeerNetwork();
+    private final Map<String, NodeProcess> nodesById = new LinkedHashMap<>();
+
+    /** Creates and loads a cluster, then restarts it under this object's control. */
+    public ClusterFile startCluster(LocalClusterOptions options, Scenario scenario, Path workDirectory)
+            throws IOException, InterruptedException {
+        Path shimLibrary = Shim.compileLibrary(workDirectory.toAbsolutePath());
+        ClusterFile clusterFile;
+        try (LocalCluster cluster = LocalCluster.start(options.withJvmOptions(JVM_OPTIONS), scenario)) {
+            clusterFile = cluster.getClusterFile();
+        }
+        List<NodeBundle> bundles = new ClusterDirectory(options.directory()).readBundles();
+        for (int index = 0; index < bundles.size(); index++) {
+            ClusterFile.Node node = clusterFile.nodes().get(index);
+            nodesById.put(
+                    node.id(), new NodeProcess(node, bundles.get(index), shimLibrary, openProxies(node.id(), bundles)));
+        }
+        for (NodeProcess node : nodesById.values()) {
+            node.startProcess();
+        }
+        return clusterFile;
+    }
+
+    private Map<Integer, Integer> openProxies(String senderId, List<NodeBundle> bundles) throws IOException {
+        Map<Integer, Integer> proxyPortsByPeerPort = new HashMap<>();
+        for (NodeBundle receiver : bundles) {
+            if (!receiver.getNodeId().equals(senderId)) {
+                int peerPort = receiver.getMember().getPeerPort();
+                proxyPortsByPeerPort.put(peerPort, network.openProxy(senderId, receiver.getNodeId(), peerPort));
+            }
+        }
+        return proxyPortsByPeerPort;
+    }
+
+    PeerNetwork getNetwork() {
+        return network;
+    }
+
+    NodeProcess getNode(String nodeId) {
+        return Objects.requireNonNull(nodesById.get(nodeId), nodeId);
+    }
+
+    List<String> listNodeIds() {
+        return List.copyOf(nodesById.keySet());
+    }
+
+    /** Ends all nodes with SIGKILL, so that replay and audit read what a crash leaves. */
+    @Override
+    public void close() throws IOException {
+        NodeProcess.killProcesses(nodesById.values());
+        network.close();
+    }
+}

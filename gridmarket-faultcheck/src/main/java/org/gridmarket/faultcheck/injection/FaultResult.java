@@ -1,0 +1,24 @@
+package org.gridmarket.faultcheck.injection;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.gridmarket.server.placement.CellLayout;
+
+/**
+ * One fault from which the cluster has recovered.
+ *
+ * @param maxLatency the longest wait of any command at an affected feeder, from the injection to the full recovery
+ */
+public record FaultResult(Fault fault, List<String> nodeIds, Duration duration, Duration maxLatency) {
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "%-23s longest wait %6d ms, healthy after %6d ms, %s",
+                fault,
+                maxLatency.toMillis(),
+                duration.toMillis(),
+                nodeIds.subList(0, CellLayout.CELL_SIZE));
+    }
+}

@@ -1,0 +1,119 @@
+package org.gridmarket.faultcheck.injection;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.server.node.NodeBundle;
+import org.jspecify.annotations.Nullable;
+
+/** A node, started with its command from cluster.json and with the shim. */
+final class NodeProcess {
+    /** The node's first process archives its classes, which shortens each later start. */
+    static final String WRITE_CLASS_ARCHIVE = "-XX:ArchiveClassesAtExit=classes.jsa";
+
+    private static final String READ_CLASS_ARCHIVE = "-XX:SharedArchiveFile=classes.jsa";
+
+    private final ClusterFile.Node node;
+    private final NodeBundle bundle;
+    private final Shim shim;
+    private final Disk disk;
+    private final Map<Integer, Integer> proxyPortsByPeerPort;
+    private volatile @Nullable Process process;
+
+    NodeProcess(ClusterFile.Node node, NodeBundle bundle, Path shimLibrary, Map<Integer, Integer> proxyPortsByPeerPort)
+            throws IOException {
+        this.node = node;
+        this.bundle = bundle;
+        this.proxyPortsByPeerPort = proxyPortsByPeerPort;
+        shim = new Shim(shimLibrary, node.id());
+        disk = new Disk(bundle.getDataDirectory(), shimLibrary.resolveSibling(node.id() + ".copy"));
+    }
+
+    String getId() {
+        return node.id();
+    }
+
+    Shim getShim() {
+        return shim;
+    }
+
+    Disk getDisk() {
+        return disk;
+    }
+
+    void startProcess() throws IOException {
+        disk.markDurable();
+        List<String> command = new ArrayList<>(node.command());
+        Collections.replaceAll(command, WRITE_CLASS_ARCHIVE, READ_CLASS_ARCHIVE);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(bundle.directory().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        bundle.directory().resolve("node.log").toFile()));
+        builder.environment().putAll(shim.prepareEnvironment(disk.getDirectory(), proxyPortsByPeerPort));
+        process = builder.start();
+    }
+
+    /** Sends SIGKILL to all of {@code nodes} before it waits for any. */
+    static void killProcesses(Collection<NodeProcess> nodes) {
+        List<Process> processes = new ArrayList<>();
+        for (NodeProcess node : nodes) {
+            Process running = node.process;
+            node.process = null;
+            if (running != null) {
+                processes.add(running.destroyForcibly());
+            }
+        }
+        processes.forEach(killed -> killed.onExit().join());
+    }
+
+    void killProcess() {
+        killProcesses(List.of(this));
+    }
+
+    void pauseProcess() throws IOException, InterruptedException {
+        sendSignal("STOP");
+    }
+
+    void resumeProcess() throws IOException, InterruptedException {
+        sendSignal("CONT");
+    }
+
+    /** Copies the disk of the running node, as a volume snapshot would. */
+    void copyDisk() throws IOException, InterruptedException {
+        pauseProcess();
+        // A thread finishes its system call before it stops.
+        Thread.sleep(100);
+        disk.saveCopy();
+        resumeProcess();
+    }
+
+    boolean isListening() {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), bundle.getMember().getGrpcPort())) {
+            return socket.isConnected();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    boolean hasExitedUnexpectedly() {
+        Process started = process;
+        return started != null && !started.isAlive() && process != null;
+    }
+
+    private void sendSignal(String name) throws IOException, InterruptedException {
+        Programs.runProgram(
+                "sh",
+                "-c",
+                "kill -s " + name + " " + Objects.requireNonNull(process).pid());
+    }
+}

@@ -1,0 +1,140 @@
+package org.gridmarket.faultcheck.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.faultcheck.history.Slots;
+import org.gridmarket.scenario.Cursor;
+import org.gridmarket.scenario.OrderRow;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.TimedOperation;
+import org.jspecify.annotations.Nullable;
+
+/** A grid of one supply point, 4 substations and 24 uneven feeders, whose limits the workload exceeds at every level. */
+public final class CheckScenario implements Scenario {
+    static final String ROOT_ID = "gsp";
+    static final int DEVICE_WATTS = 7000;
+
+    private static final List<Integer> FEEDER_COUNTS = List.of(12, 6, 4, 2);
+    private static final int IMPORT_WATTS_PER_DEVICE = 700;
+    private static final int PARENT_LIMIT_PERCENT = 85;
+    private static final int EXPORT_LIMIT_DIVISOR = 10;
+    private static final int SUPPLIED_SLOT_COUNT = 24;
+
+    private final long startMillis;
+    private final List<Device> devices = new ArrayList<>();
+    private final Network network;
+
+    public CheckScenario(long startMillis) {
+        this.startMillis = startMillis;
+        List<NetworkNode> nodes = new ArrayList<>();
+        long rootWatts = 0;
+        for (int index = 0; index < FEEDER_COUNTS.size(); index++) {
+            rootWatts += addSubstation("s" + index, FEEDER_COUNTS.get(index), nodes);
+        }
+        nodes.add(createNode(ROOT_ID, null, NodeKind.GSP, rootWatts * PARENT_LIMIT_PERCENT / 100));
+        network = new Network(nodes);
+    }
+
+    /** Returns the substation's import limit. */
+    private long addSubstation(String substationId, int feederCount, List<NetworkNode> nodes) {
+        long feederWatts = 0;
+        for (int index = 0; index < feederCount; index++) {
+            String feederId = substationId + "-f" + index;
+            int deviceCount = 40 << (index % 3);
+            long limitWatts = (long) deviceCount * IMPORT_WATTS_PER_DEVICE * (2 + index % 2) / 2;
+            nodes.add(createNode(feederId, substationId, NodeKind.FEEDER, limitWatts));
+            IntStream.range(0, deviceCount).forEach(deviceIndex -> addDevice(feederId, deviceIndex));
+            feederWatts += limitWatts;
+        }
+        long limitWatts = feederWatts * PARENT_LIMIT_PERCENT / 100;
+        nodes.add(createNode(substationId, ROOT_ID, NodeKind.SUBSTATION, limitWatts));
+        return limitWatts;
+    }
+
+    private void addDevice(String feederId, int index) {
+        boolean isBattery = index % 3 == 0;
+        devices.add(new Device(
+                feederId + "-d" + index,
+                feederId + "-h" + index / 2,
+                feederId,
+                isBattery ? DeviceKind.BATTERY : DeviceKind.EV,
+                DEVICE_WATTS,
+                isBattery ? DEVICE_WATTS : 0));
+    }
+
+    private static NetworkNode createNode(String id, @Nullable String parentId, NodeKind kind, long importLimitWatts) {
+        return new NetworkNode(id, parentId, kind, importLimitWatts, importLimitWatts / EXPORT_LIMIT_DIVISOR);
+    }
+
+    /** Draws prices, some of them negative, for the slots from {@code marketMillis}. */
+    Operation.PublishSupply drawSupply(long marketMillis, Random random) {
+        long limitWatts = network.getNode(ROOT_ID).importLimitWatts();
+        List<SlotSupply> slots = new ArrayList<>();
+        for (int index = 0; index < SUPPLIED_SLOT_COUNT; index++) {
+            int price = random.nextInt(-2000, 12_000);
+            slots.add(new SlotSupply(
+                    Slots.getStartMillis(marketMillis) + index * Slots.LENGTH_MILLIS,
+                    List.of(new Tranche(price, limitWatts / 2), new Tranche(price + 5000, limitWatts))));
+        }
+        return new Operation.PublishSupply(ROOT_ID, slots);
+    }
+
+    List<Device> getDevices() {
+        return devices;
+    }
+
+    public List<String> listFeederIds() {
+        return devices.stream().map(Device::feederId).distinct().toList();
+    }
+
+    @Override
+    public Network getNetwork() {
+        return network;
+    }
+
+    /** Lets every order book ahead, so that most decisions change a schedule. */
+    @Override
+    public MarketParameters getParameters() {
+        return MarketParameters.DEFAULTS.withValues(Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L));
+    }
+
+    @Override
+    public long getMarginWatts(String nodeId) {
+        return 0;
+    }
+
+    @Override
+    public List<BaseLoad> getBaseLoad(String nodeId) {
+        return List.of();
+    }
+
+    @Override
+    public void forEachDevice(Consumer<Device> action) {
+        devices.forEach(action);
+    }
+
+    @Override
+    public List<TimedOperation> getTimedOperations() {
+        return List.of(new TimedOperation(startMillis, drawSupply(startMillis, new Random(0))));
+    }
+
+    @Override
+    public Cursor<OrderRow> openOrders(Consumer<String> refusalHandler) {
+        return Cursor.of(List.of());
+    }
+}
