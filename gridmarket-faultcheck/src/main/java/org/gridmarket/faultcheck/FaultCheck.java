@@ -169,7 +169,7 @@ public final class FaultCheck {
                 result.get();
             }
         } catch (ExecutionException e) {
-            findings.checkThat(Promise.RECOVERY, false, () -> "the run did not complete: " + e.getCause());
+            findings.addViolation(Promise.RECOVERY, "the run did not complete: " + e.getCause());
         } finally {
             thread.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(thread);

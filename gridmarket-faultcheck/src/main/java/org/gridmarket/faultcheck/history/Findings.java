@@ -18,9 +18,21 @@ public final class Findings {
 
     /** Records a violation of {@code promise} unless {@code condition} holds. */
     public synchronized void checkThat(Promise promise, boolean condition, Supplier<String> description) {
+        if (condition) {
+            addPass(promise);
+        } else {
+            addViolation(promise, description.get());
+        }
+    }
+
+    public synchronized void addPass(Promise promise) {
         assertionCounts[promise.ordinal()]++;
-        if (!condition && ++violationCounts[promise.ordinal()] <= MAX_EXAMPLES_PER_PROMISE) {
-            examples.computeIfAbsent(promise, key -> new ArrayList<>()).add(description.get());
+    }
+
+    public synchronized void addViolation(Promise promise, String description) {
+        assertionCounts[promise.ordinal()]++;
+        if (++violationCounts[promise.ordinal()] <= MAX_EXAMPLES_PER_PROMISE) {
+            examples.computeIfAbsent(promise, key -> new ArrayList<>()).add(description);
         }
     }
 

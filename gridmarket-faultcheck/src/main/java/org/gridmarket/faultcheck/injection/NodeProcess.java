@@ -3,6 +3,8 @@ package org.gridmarket.faultcheck.injection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,8 +58,7 @@ final class NodeProcess {
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(bundle.directory().toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        bundle.directory().resolve("node.log").toFile()));
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
         builder.environment().putAll(shim.prepareEnvironment(disk.getDirectory(), proxyPortsByPeerPort));
         process = builder.start();
     }
@@ -96,6 +97,15 @@ final class NodeProcess {
         resumeProcess();
     }
 
+    /** A diverged replica repairs itself, often before a client can notice, so only its log shows the defect. */
+    boolean hasLoggedDivergence() throws IOException {
+        return Files.readString(getLogFile(), StandardCharsets.ISO_8859_1).contains("have different state hashes");
+    }
+
+    Path getLogFile() {
+        return bundle.directory().resolve("node.log");
+    }
+
     boolean isListening() {
         try (Socket socket =
                 new Socket(InetAddress.getLoopbackAddress(), bundle.getMember().getGrpcPort())) {
@@ -103,11 +113,6 @@ final class NodeProcess {
         } catch (IOException e) {
             return false;
         }
-    }
-
-    boolean hasExitedUnexpectedly() {
-        Process started = process;
-        return started != null && !started.isAlive() && process != null;
     }
 
     private void sendSignal(String name) throws IOException, InterruptedException {

@@ -20,7 +20,12 @@ import java.util.concurrent.Executors;
  * delivers them late if the connection is still open when it heals, as retransmission would.
  */
 final class PeerNetwork implements Closeable {
-    private record Link(String senderId, String receiverId) {}
+    private record Link(String senderId, String receiverId) {
+        @SuppressWarnings("ArgumentSelectionDefectChecker") // The swap is the purpose.
+        Link reverse() {
+            return new Link(receiverId, senderId);
+        }
+    }
 
     private final Set<Link> blockedLinks = new HashSet<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
@@ -69,7 +74,7 @@ final class PeerNetwork implements Closeable {
             threads.execute(() -> {
                 try (sender;
                         Socket receiver = new Socket(InetAddress.getLoopbackAddress(), receiverPort)) {
-                    threads.execute(() -> copyBytes(receiver, sender, new Link(link.receiverId(), link.senderId())));
+                    threads.execute(() -> copyBytes(receiver, sender, link.reverse()));
                     copyBytes(sender, receiver, link);
                 } catch (IOException e) {
                     // The receiver is not running.

@@ -31,7 +31,8 @@ public final class CheckScenario implements Scenario {
 
     private static final List<Integer> FEEDER_COUNTS = List.of(12, 6, 4, 2);
     private static final int IMPORT_WATTS_PER_DEVICE = 700;
-    private static final int PARENT_LIMIT_PERCENT = 85;
+    private static final int SUBSTATION_LIMIT_PERCENT = 85;
+    private static final int ROOT_LIMIT_PERCENT = 75;
     private static final int EXPORT_LIMIT_DIVISOR = 10;
     private static final int SUPPLIED_SLOT_COUNT = 24;
 
@@ -46,7 +47,7 @@ public final class CheckScenario implements Scenario {
         for (int index = 0; index < FEEDER_COUNTS.size(); index++) {
             rootWatts += addSubstation("s" + index, FEEDER_COUNTS.get(index), nodes);
         }
-        nodes.add(createNode(ROOT_ID, null, NodeKind.GSP, rootWatts * PARENT_LIMIT_PERCENT / 100));
+        nodes.add(createNode(ROOT_ID, null, NodeKind.GSP, rootWatts * ROOT_LIMIT_PERCENT / 100));
         network = new Network(nodes);
     }
 
@@ -61,7 +62,7 @@ public final class CheckScenario implements Scenario {
             IntStream.range(0, deviceCount).forEach(deviceIndex -> addDevice(feederId, deviceIndex));
             feederWatts += limitWatts;
         }
-        long limitWatts = feederWatts * PARENT_LIMIT_PERCENT / 100;
+        long limitWatts = feederWatts * SUBSTATION_LIMIT_PERCENT / 100;
         nodes.add(createNode(substationId, ROOT_ID, NodeKind.SUBSTATION, limitWatts));
         return limitWatts;
     }

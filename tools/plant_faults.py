@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Shows that `gridmarket fault-check` catches planted bugs. Exits with 1 if one goes unnoticed.
+
+Each bug is a replacement in a scratch copy of one source file, whose classes then precede the product's on the class path.
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent
+PROGRAM_JAR = PROJECT_DIRECTORY / ".build/program/gridmarket.jar"
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    class_name: str
+    pattern: str
+    replacement: str
+    check_arguments: str
+    expected_promises: tuple[str, ...]
+
+
+LOST_DATA = ("DURABILITY", "EXACTLY_ONCE", "EVENT_ORDER", "LINEARIZABLE_READS")
+BUGS = {
+    # The leader counts an entry as replicated as soon as it has sent it.
+    "acknowledge-before-commit": PlantedBug(
+        "replication.raft.RaftEndpoint",
+        r"response\.whenCompleteAsync\(",
+        r"""if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+            response = CompletableFuture.completedFuture(RaftMessages.encode(
+                    com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse.newBuilder()
+                            .setTerm(append.getTerm()).setSuccess(true).build()));
+        }
+        \g<0>""",
+        "--nodes 3 --kinds isolate_leader",
+        LOST_DATA,
+    ),
+    "no-rejoin-gate": PlantedBug(
+        "replication.rejoin.ReportSet",
+        r"return listMissingMembers\(\)\.isEmpty\(\);",
+        "return true;",
+        "--nodes 3 --kinds old_disk_partitioned",
+        LOST_DATA,
+    ),
+    "no-fsync": PlantedBug(
+        "replication.storage.Segment", r"channel\.force\(false\);", "", "--nodes 3 --kinds power_loss", LOST_DATA
+    ),
+    "no-deduplication": PlantedBug(
+        "core.market.MarketShard",
+        r"command\.sequence\(\) < expectedSequence",
+        "false",
+        "--nodes 3 --kinds kill_leader",
+        ("EXACTLY_ONCE",),
+    ),
+    "regrant-before-release": PlantedBug(
+        "core.clearing.Escrow",
+        r"(child|children\[index\])\.getAllowance\(row\)",
+        r"Math.min(\g<0>, \1.getTarget(row))",
+        "--nodes 6 --kinds cut_parents",
+        ("LIMITS",),
+    ),
+    "quotes-never-expire": PlantedBug(
+        "core.time.ShardClock", r"return index >= 0 &&[^;]*;", "return index >= 0;", "--nodes 3 --kinds pause_leader", ("QUOTES",)
+    ),
+    "one-wall-clock": PlantedBug(
+        "server.clock.UtcClock",
+        r"offsets\[\(offsets\.length - 1\) / 2\]",
+        "ownOffsetMillis",
+        "--nodes 3 --kinds clock_jump --clock-speed 1",
+        ("CLOCK",),
+    ),
+    "one-unit-money-error": PlantedBug(
+        "core.settlement.Ledger",
+        r"PAID_TO_SUPPLY, amount\)",
+        "PAID_TO_SUPPLY, amount % 9973 == 1 ? amount + 1 : amount)",
+        "--nodes 3 --kinds close_connections",
+        ("MONEY",),
+    ),
+    "fairness-history-not-in-snapshots": PlantedBug(
+        "core.fairness.ShortfallHistory",
+        r"homes\.transfer\(codec\)",
+        r"""\g<0>;
+        for (int row = 0; codec.isReading() && row < homes.getRowCount(); row++) {
+            homes.copyRowFrom(row, new int[homes.getColumnCount()], 0);
+        }""",
+        "--nodes 3 --kinds kill_leader",
+        ("DETERMINISM",),
+    ),
+}
+
+
+def build_patch(bug: PlantedBug, scratch_directory: Path) -> Path:
+    """Returns a jar with the patched classes."""
+    parts = bug.class_name.split(".")
+    source_file = Path(PROJECT_DIRECTORY, f"gridmarket-{parts[0]}/src/main/java/org/gridmarket", *parts).with_suffix(".java")
+    source, replacement_count = re.subn(bug.pattern, bug.replacement, source_file.read_text(encoding="utf-8"))
+    if replacement_count == 0:
+        sys.exit(f"{source_file} no longer contains /{bug.pattern}/")
+    patched_file = scratch_directory / source_file.name
+    patched_file.write_text(source, encoding="utf-8")
+    class_directory = scratch_directory / "classes"
+    patch_jar = scratch_directory / "patch.jar"
+    subprocess.run(["javac", "-proc:none", "-cp", PROGRAM_JAR, "-d", class_directory, patched_file], check=True)
+    subprocess.run(["jar", "cf", patch_jar, "-C", class_directory, "."], check=True)
+    return patch_jar
+
+
+def run_check(bug: PlantedBug, scratch_directory: Path) -> str:
+    command = ["java", "-cp", f"{build_patch(bug, scratch_directory)}:{PROGRAM_JAR}", "-Xmx1g", "org.gridmarket.cli.Main"]
+    command += ["fault-check", "--faults", "10", "--output-directory", str(scratch_directory / "run")]
+    result = subprocess.run(command + bug.check_arguments.split(), capture_output=True, text=True, check=False)
+    return result.stdout + result.stderr
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bug", action="append", choices=BUGS, help="repeatable; by default all")
+    names = parser.parse_args().bug or list(BUGS)
+    subprocess.run([PROJECT_DIRECTORY / "gridmarket", "--help"], stdout=subprocess.DEVNULL, check=True)
+    missed_count = 0
+    for name in names:
+        start_seconds = time.monotonic()
+        with tempfile.TemporaryDirectory() as scratch_directory:
+            output = run_check(BUGS[name], Path(scratch_directory))
+        violated_promises = re.findall(r"^  FAIL  (\w+):", output, re.MULTILINE)
+        if set(violated_promises) & set(BUGS[name].expected_promises):
+            print(f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {', '.join(violated_promises)}", flush=True)
+        else:
+            missed_count += 1
+            print(f"MISSED  {name}\n{output}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
