@@ -9,16 +9,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.control.Load;
 import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.launcher.ScenarioLoader;
 import org.gridmarket.simulation.bench.BenchResult;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.CoreAssignment;
 import org.gridmarket.simulation.bench.Servers;
+import org.gridmarket.simulation.fleet.Partition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -64,8 +70,28 @@ final class BenchCluster {
                     "A new directory in which to keep the nodes' data, for audit. By default the data lies beside the output and is deleted.")
     private @Nullable Path dataDirectory;
 
-    BenchResult runOnCluster(ClusterFile cluster, Run run) throws InterruptedException {
+    /** The first load machine loads {@code scenario} unless the cluster holds it, and the others wait for that. */
+    BenchResult runOnCluster(
+            ClusterFile cluster,
+            BenchScenario scenario,
+            Partition partition,
+            Consumer<String> progressListener,
+            Run run)
+            throws InterruptedException {
         checkOptions();
+        try (GridClient client = GridClient.create(cluster)) {
+            ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
+            while (monitor.awaitHealthy().getLoad().getPhase() != Load.Phase.LOADED) {
+                if (partition.number() == 1) {
+                    long startNanos = System.nanoTime();
+                    new ScenarioLoader(scenario).loadInto(client, monitor);
+                    progressListener.accept("Loaded the scenario in "
+                            + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + " s");
+                } else {
+                    TimeUnit.SECONDS.sleep(1);
+                }
+            }
+        }
         return measureCluster(cluster, false, run);
     }
 

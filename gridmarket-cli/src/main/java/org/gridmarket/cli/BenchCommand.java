@@ -102,7 +102,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
-            description = "The cluster.json of a new cluster that runs the output of 'bench scenario'."
+            description = "The cluster.json of a new cluster, into which the benchmark loads its scenario."
                     + " Without it, the benchmark starts local nodes.")
     private @Nullable Path clusterFilePath;
 
@@ -138,7 +138,7 @@ final class BenchCommand implements Callable<Integer> {
         };
         BenchResult result = clusterFilePath == null
                 ? nodes.runOnLocalNodes(scenario, outputDirectory, this::printProgress, run)
-                : nodes.runOnCluster(ClusterFile.read(clusterFilePath), run);
+                : nodes.runOnCluster(ClusterFile.read(clusterFilePath), scenario, partition, this::printProgress, run);
         return writeReport(new BenchReport(scenario, result), output);
     }
 

@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Runs the benchmark on several machines. docs/benchmark.md has an example.
+#
+#   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,...
+#     Writes the program, this script and a new cluster's bundles, keys included. Copy the directory to every host.
+#
+#   DEPLOYMENT_DIRECTORY/cluster_benchmark.sh run HOST WORK_DIRECTORY [BENCH_OPTION...]
+#     On a server host, runs its node in the foreground, on new data if WORK_DIRECTORY has none.
+#     On a load host, runs its partition of the benchmark and writes WORK_DIRECTORY/part-N.json.
+set -euo pipefail
+
+script_path=$(readlink -f "${BASH_SOURCE[0]}")
+script_directory=$(dirname "$script_path")
+benchmark_clock_start=2027-01-12T18:00:00Z
+
+exit_with_error() {
+  echo "error: $1" >&2
+  exit 2
+}
+
+prepare_deployment() {
+  local deployment_directory=$1 server_hosts=$2 load_hosts=$3
+  "$script_directory/../gridmarket" cluster init --hosts "$server_hosts" --clock-start "$benchmark_clock_start" \
+    --output-directory "$deployment_directory/cluster"
+  cp -r "$script_directory/../.build/program" "$script_path" "$deployment_directory"
+  tr , '\n' <<<"$server_hosts" >"$deployment_directory/server-hosts"
+  tr , '\n' <<<"$load_hosts" >"$deployment_directory/load-hosts"
+}
+
+# Prints the line number of host $1 in the deployment's file $2, and fails if it is absent.
+find_host_number() {
+  grep --line-number --line-regexp --fixed-strings --max-count=1 -- "$1" "$script_directory/$2" | cut -d: -f1
+}
+
+run_host() {
+  local host=$1 work_directory=$2 host_number java_options
+  local java="${JAVA_HOME:+$JAVA_HOME/bin/}java" jar="$script_directory/program/gridmarket.jar"
+  shift 2
+  read -r -a java_options <<<"${GRIDMARKET_JAVA_OPTIONS:-}"
+  if host_number=$(find_host_number "$host" server-hosts); then
+    if [ ! -d "$work_directory/node" ]; then
+      mkdir -p "$work_directory"
+      cp -rp "$script_directory/cluster/nodes/node-$host_number" "$work_directory/node"
+      sync --file-system "$work_directory"
+    fi
+    exec "$java" "@$work_directory/node/jvm.options" "${java_options[@]}" -jar "$jar" node "$work_directory/node"
+  elif host_number=$(find_host_number "$host" load-hosts); then
+    exec "$java" -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=80 -XX:+UseTransparentHugePages "${java_options[@]}" \
+      -jar "$jar" bench --cluster "$script_directory/cluster/cluster.json" \
+      --partition "$host_number/$(wc -l <"$script_directory/load-hosts")" --output "$work_directory/part-$host_number.json" "$@"
+  fi
+  exit_with_error "host '$host' is in neither server-hosts nor load-hosts of $script_directory"
+}
+
+if [ "${1:-}" = prepare ] && [ $# -eq 4 ]; then
+  prepare_deployment "${@:2}"
+elif [ "${1:-}" = run ] && [ $# -ge 3 ]; then
+  run_host "${@:2}"
+else
+  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS' or 'run HOST WORK_DIRECTORY [BENCH_OPTION...]'"
+fi
