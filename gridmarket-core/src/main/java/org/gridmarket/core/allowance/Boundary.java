@@ -17,6 +17,7 @@ public final class Boundary {
     private final Capacity capacity;
     private final Link link;
     private final int depth;
+    private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
@@ -45,6 +46,14 @@ public final class Boundary {
 
     public boolean isRoot() {
         return depth == 0;
+    }
+
+    public RecoveryPhase getRecoveryPhase() {
+        return recoveryPhase;
+    }
+
+    public void setRecoveryPhase(RecoveryPhase recoveryPhase) {
+        this.recoveryPhase = recoveryPhase;
     }
 
     public boolean isOpen(int row) {
@@ -88,17 +97,29 @@ public final class Boundary {
 
     /** Returns the exposure up to which the market may sell or grant. */
     public long getTradingLimit(int row) {
+        if (recoveryPhase != RecoveryPhase.NONE) {
+            return -Limits.MAX_FLEXIBLE_WATTS;
+        }
         return Math.min(getAllowance(row), getBudget(row));
     }
 
     /** Returns the exposure that is safe. Only a curtailment in the other direction may use it above the trading limit. */
     public long getSafeLimit(int row) {
+        if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
+            return -Limits.MAX_FLEXIBLE_WATTS;
+        }
         return Math.min(getAllowance(row), Math.max(0, capacity.getWatts(row)));
     }
 
     /** Returns the flow above which the market must curtail now, which is never negative. */
     public long getCurtailmentLimit(int row) {
+        if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
+            return Long.MAX_VALUE;
+        }
         long ownLimit = capacity.isCurtailmentDue() ? capacity.getWatts(row) : Long.MAX_VALUE;
+        if (recoveryPhase == RecoveryPhase.RECONCILING) {
+            ownLimit = getSafeLimit(row);
+        }
         boolean mandatory = (link.getIncoming(row, Signal.TERMS) & Signal.MANDATORY) != 0;
         return Math.max(0, mandatory ? Math.min(ownLimit, getTarget(row)) : ownLimit);
     }
@@ -122,6 +143,10 @@ public final class Boundary {
             // The parent is recalling all it can, and may go on to curtail by this figure.
             return true;
         }
+        if (column == Summary.FLOOR && watts > getAllowance(row)) {
+            // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
+            return true;
+        }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
             // Nobody needs this relief.
             return false;
@@ -136,7 +161,7 @@ public final class Boundary {
     public void releaseUnused(int row, long exposure) {
         long keptWatts = Math.max(getTarget(row), exposure);
         long releasedWatts = getAllowance(row) - keptWatts;
-        if (releasedWatts > 0 && !isRoot()) {
+        if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
             // An outdated floor above the allowance would read as a request to curtail the siblings.
             link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
@@ -159,5 +184,6 @@ public final class Boundary {
     public void transfer(Codec codec) {
         capacity.transfer(codec);
         link.transfer(codec);
+        recoveryPhase = recoveryPhase.transfer(codec);
     }
 }

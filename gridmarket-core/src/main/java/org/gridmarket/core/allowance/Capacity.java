@@ -125,6 +125,11 @@ public final class Capacity {
         return ++forecastVersion;
     }
 
+    /** Skips the forecast versions that lost log entries may have issued. */
+    public void skipForecastVersions(long versionCount) {
+        forecastVersion += versionCount;
+    }
+
     /** Recomputes every row, and passes the changed ones to {@code onChange}. */
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());

@@ -29,6 +29,7 @@ public final class Link {
     private final Horizon horizon;
     private final Table outgoing;
     private final Table incoming;
+    private final LinkRecovery recovery;
 
     /** For each outgoing row, the version of the first update that carries its latest change. */
     private final Table changeVersions;
@@ -62,6 +63,7 @@ public final class Link {
         outgoingHeader = new long[toParent ? Summary.Header.LENGTH : Signal.Header.LENGTH];
         incomingHeader = new long[toParent ? Signal.Header.LENGTH : Summary.Header.LENGTH];
         changeVersions = new Table(horizon.getRowCount(), 2);
+        recovery = new LinkRecovery(outgoing, incoming, toParent);
     }
 
     static Link createToParent(String parentId, Horizon horizon) {
@@ -169,7 +171,7 @@ public final class Link {
 
     /** Returns whether the link has no change to send and needs no heartbeat. */
     public boolean isIdle() {
-        return localPeer != null && acknowledgedVersion >= lastChangeVersion;
+        return localPeer != null && acknowledgedVersion >= lastChangeVersion && recovery.phase == RecoveryPhase.NONE;
     }
 
     /** Sends an update if there is a change or a heartbeat is due. {@code network} takes it to a remote peer. */
@@ -198,6 +200,7 @@ public final class Link {
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
         update.rows = copyUnacknowledgedRows();
+        recovery.amendUpdate(update);
         return update;
     }
 
@@ -230,6 +233,12 @@ public final class Link {
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
+        if (recovery.receiveUpdate(update, horizon.getStartSecond(0))) {
+            for (int row = 0; row < outgoing.getRowCount(); row++) {
+                markRowChanged(row);
+            }
+            setOutgoingForecast(outgoingForecast);
+        }
 
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
         for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
@@ -250,6 +259,29 @@ public final class Link {
             markRowChanged(row);
         }
         peerStartSecond = newPeerStartSecond;
+    }
+
+    /** Starts recovery, and skips {@code versionCount} versions so that the peer accepts the next update. */
+    public void beginRecovery(long versionCount) {
+        sentVersion += versionCount;
+        recovery.firstVersion = markChanged();
+        // A peer on the same shard lost the same entries, so the two ends still agree.
+        recovery.phase = localPeer == null ? RecoveryPhase.SYNCHRONIZING : RecoveryPhase.RECONCILING;
+        recovery.peerPhase = RecoveryPhase.RECONCILING;
+    }
+
+    /** Returns whether both ends hold the current totals. */
+    public boolean isSynchronized() {
+        return recovery.phase != RecoveryPhase.SYNCHRONIZING && recovery.peerPhase != RecoveryPhase.SYNCHRONIZING;
+    }
+
+    public boolean isPeerRecovering() {
+        return recovery.peerPhase != RecoveryPhase.NONE;
+    }
+
+    public void finishRecovery() {
+        recovery.phase = RecoveryPhase.NONE;
+        markChanged();
     }
 
     public void closeSlot() {
@@ -279,5 +311,6 @@ public final class Link {
         peerStampMillis = codec.transfer(peerStampMillis);
         echoedMillis = codec.transfer(echoedMillis);
         peerStartSecond = codec.transfer(peerStartSecond);
+        recovery.transfer(codec);
     }
 }

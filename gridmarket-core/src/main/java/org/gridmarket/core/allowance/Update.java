@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One summary or signal: every row that the receiver has not acknowledged, and the whole header. */
 public final class Update {
+    private static final long[] NO_TOTALS = new long[0];
+
     long version;
     long acknowledgedVersion;
 
@@ -26,6 +28,11 @@ public final class Update {
 
     /** For each row, its index followed by its columns. */
     int[] rows = new int[0];
+
+    RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
+
+    /** For a synchronizing receiver: by row, the sender's own total and its copy of the receiver's. */
+    long[] totals = NO_TOTALS;
 
     Update() {}
 
@@ -52,6 +59,8 @@ public final class Update {
         startSecond = codec.transfer(startSecond);
         notBeforeSecond = codec.transfer(notBeforeSecond);
         header = codec.transfer(header);
+        recoveryPhase = recoveryPhase.transfer(codec);
+        totals = codec.transfer(totals);
         if (codec.transfer(hasForecast())) {
             forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).transfer(codec);
         }

@@ -8,6 +8,7 @@ import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
@@ -75,6 +76,10 @@ final class Market {
 
     Allocator getAllocator() {
         return allocator;
+    }
+
+    boolean isRecovering() {
+        return boundary.getRecoveryPhase() != RecoveryPhase.NONE;
     }
 
     long getIdleUntilMillis() {
@@ -170,6 +175,9 @@ final class Market {
         Link link = boundary.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
         confirmChanges();
+        if (isRecovering()) {
+            MarketRecovery.continueRecovery(this);
+        }
         // A first summary with part of the base load would let the parent grant the rest to a sibling.
         if (!boundary.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
@@ -199,6 +207,7 @@ final class Market {
         quotes.record();
         Capacity capacity = boundary.getCapacity();
         boolean busy = capacity.hasExcess()
+                || isRecovering()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
                 || !(boundary.isRoot() || boundary.getLink().isIdle());
         idleUntilMillis = busy ? 0 : Math.min(allocator.getIdleUntilMillis(), horizon.getNextReviewMillis());

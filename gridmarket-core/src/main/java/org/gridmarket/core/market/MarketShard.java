@@ -18,6 +18,12 @@ import org.gridmarket.core.time.ShardClock;
  * same order give the same output and the same snapshot bytes. It is not thread-safe; queries change nothing.
  */
 public final class MarketShard {
+    /**
+     * Names the engine's behaviour in stored logs. A release must raise it if any input can give another output or state
+     * than in the previous release.
+     */
+    public static final int RULES_VERSION = 1;
+
     public static final int TICK_MILLIS = ShardClock.TICK_MILLIS;
     public static final int MAX_QUOTE_AGE_MILLIS = ShardClock.MAX_QUOTE_AGE_MILLIS;
 
@@ -48,6 +54,19 @@ public final class MarketShard {
         context.clock.advance(term, marketMillis, monotonicMillis);
         if (slotEnded) {
             wakeAllMarkets();
+        }
+    }
+
+    /**
+     * Declares that committed inputs after the present state were lost. Each market stops selling and granting until it
+     * has reconciled its allowances with its peers. Call it directly after the first {@link #advanceClock} of a term.
+     */
+    public void beginRecovery() {
+        // Market time exceeds any count of lost versions, and differs between two restores of one backup.
+        long versionCount = context.clock.getMarketMillis();
+        context.clock.skipQuoteVersions(versionCount);
+        for (Market market : markets.listParentsFirst()) {
+            MarketRecovery.beginRecovery(market, versionCount);
         }
     }
 

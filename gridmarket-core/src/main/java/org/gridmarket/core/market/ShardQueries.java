@@ -36,6 +36,13 @@ public final class ShardQueries {
         return context.clock.getMarketMillis();
     }
 
+    /** Returns how many markets have not resumed since {@link MarketShard#beginRecovery}. */
+    public int countRecoveringMarkets() {
+        return (int) Arrays.stream(markets.listParentsFirst())
+                .filter(Market::isRecovering)
+                .count();
+    }
+
     public MarketParameters getParameters() {
         return context.rules.getParameters();
     }

@@ -45,6 +45,11 @@ public final class ShardClock {
         quoteVersion = Math.max(quoteVersion, source.quoteVersion);
     }
 
+    /** Skips the quote versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
+    public void skipQuoteVersions(long versionCount) {
+        quoteVersion += versionCount;
+    }
+
     public void issueQuoteVersion() {
         quoteVersion++;
         System.arraycopy(tickMillis, 0, tickMillis, 1, VALID_QUOTE_COUNT - 1);

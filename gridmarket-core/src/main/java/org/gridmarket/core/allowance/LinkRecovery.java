@@ -1,0 +1,69 @@
+package org.gridmarket.core.allowance;
+
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+
+/**
+ * The exchange of totals on a {@link Link} of which one or both ends lost committed entries. A synchronizing end sends no
+ * rows. Its peer responds with both totals of every row, and each total becomes the greater of the two copies.
+ */
+final class LinkRecovery {
+    private final Table outgoing;
+    private final Table incoming;
+    private final int outgoingColumn;
+    private final int incomingColumn;
+
+    RecoveryPhase phase = RecoveryPhase.NONE;
+    RecoveryPhase peerPhase = RecoveryPhase.NONE;
+
+    /** The version of the first update after the loss. Totals count only in an update that acknowledges it. */
+    long firstVersion;
+
+    LinkRecovery(Table outgoing, Table incoming, boolean toParent) {
+        this.outgoing = outgoing;
+        this.incoming = incoming;
+        outgoingColumn = toParent ? Summary.RELEASED : Signal.GRANTED;
+        incomingColumn = toParent ? Signal.GRANTED : Summary.RELEASED;
+    }
+
+    void amendUpdate(Update update) {
+        update.recoveryPhase = phase;
+        if (phase == RecoveryPhase.SYNCHRONIZING) {
+            update.rows = new int[0];
+        }
+        if (peerPhase == RecoveryPhase.SYNCHRONIZING) {
+            update.totals = new long[2 * outgoing.getRowCount()];
+            for (int row = 0; row < outgoing.getRowCount(); row++) {
+                update.totals[2 * row] = outgoing.getLong(row, outgoingColumn);
+                update.totals[2 * row + 1] = incoming.getLong(row, incomingColumn);
+            }
+        }
+    }
+
+    /** Returns whether this end, whose slot 0 starts at {@code startSecond}, must send its whole table again. */
+    boolean receiveUpdate(Update update, long startSecond) {
+        peerPhase = update.recoveryPhase;
+        boolean hasCurrentTotals = update.totals.length > 0
+                && update.acknowledgedVersion >= firstVersion
+                && update.startSecond == startSecond;
+        if (phase != RecoveryPhase.SYNCHRONIZING || !hasCurrentTotals) {
+            return peerPhase == RecoveryPhase.SYNCHRONIZING;
+        }
+        for (int row = 0; row < outgoing.getRowCount(); row++) {
+            raiseTotal(incoming, row, incomingColumn, update.totals[2 * row]);
+            raiseTotal(outgoing, row, outgoingColumn, update.totals[2 * row + 1]);
+        }
+        phase = RecoveryPhase.RECONCILING;
+        return true;
+    }
+
+    private static void raiseTotal(Table table, int row, int column, long totalWatts) {
+        table.setLong(row, column, Math.max(table.getLong(row, column), totalWatts));
+    }
+
+    void transfer(Codec codec) {
+        phase = phase.transfer(codec);
+        peerPhase = peerPhase.transfer(codec);
+        firstVersion = codec.transfer(firstVersion);
+    }
+}

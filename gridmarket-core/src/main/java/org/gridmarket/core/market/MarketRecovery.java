@@ -1,0 +1,73 @@
+package org.gridmarket.core.market;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Returns a market to trading after its shard lost committed entries, by a restore or a forced recovery.
+ *
+ * <p>The market first learns the granted and released totals from its parent and every child. It then brings its
+ * exposure inside the allowance that remains. It resumes only after its parent has: if both lost the same release, only
+ * an ancestor can see that the headroom is now held twice.
+ */
+final class MarketRecovery {
+    private MarketRecovery() {}
+
+    /** @param versionCount more versions of any kind than the lost entries can have issued */
+    static void beginRecovery(Market market, long versionCount) {
+        market.prepareForChange();
+        listLinks(market).forEach(link -> link.beginRecovery(versionCount));
+        market.getBoundary().getCapacity().skipForecastVersions(versionCount);
+        enterPhase(market, RecoveryPhase.SYNCHRONIZING);
+    }
+
+    /** Runs on each tick of a recovering market, just before it sends its summary. */
+    static void continueRecovery(Market market) {
+        Boundary boundary = market.getBoundary();
+        capFloors(boundary);
+        List<Link> links = listLinks(market);
+        if (!links.stream().allMatch(Link::isSynchronized)) {
+            return;
+        }
+        if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+            enterPhase(market, RecoveryPhase.RECONCILING);
+        } else if (!boundary.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
+            links.forEach(Link::finishRecovery);
+            enterPhase(market, RecoveryPhase.NONE);
+        }
+    }
+
+    private static void enterPhase(Market market, RecoveryPhase phase) {
+        market.getBoundary().setRecoveryPhase(phase);
+        market.getAllocator().review();
+    }
+
+    /** A floor above the allowance would make the parent curtail the siblings, although the excess is here. */
+    private static void capFloors(Boundary boundary) {
+        Link link = boundary.getLink();
+        for (int row = 0; row < boundary.getHorizon().getRowCount(); row++) {
+            long floorWatts = Math.min(link.getOutgoing(row, Summary.FLOOR), Math.max(0, boundary.getAllowance(row)));
+            link.setOutgoing(row, Summary.FLOOR, (int) floorWatts);
+        }
+    }
+
+    private static boolean isWithinSafeLimits(Market market) {
+        Horizon horizon = market.getBoundary().getHorizon();
+        return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
+                .allMatch(row -> market.getAllocator().getExposure(row)
+                        <= market.getBoundary().getSafeLimit(row));
+    }
+
+    private static List<Link> listLinks(Market market) {
+        return Stream.concat(Stream.ofNullable(market.getNode().parentId()), market.listChildIds().stream())
+                .map(peerId -> Objects.requireNonNull(market.findLink(peerId)))
+                .toList();
+    }
+}

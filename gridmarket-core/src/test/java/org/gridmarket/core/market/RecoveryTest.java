@@ -1,0 +1,204 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.DeviceDetail;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rolls shards back to earlier snapshots. Flows come from the markets' schedules, because the lost events no longer count. */
+class RecoveryTest {
+    private static final int LIMIT_WATTS = 10_000;
+
+    private TestGrid grid;
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 5000"})
+    void feederDoesNotSellHeadroomThatItHadReleased(boolean recovers, long expectedWatts) {
+        createGrid(0, 0, 1, 0);
+        Runnable rollback = prepareRollback("left", recovers);
+        placeAndClear("c", buy(5000));
+        rollback.run();
+        grid.getNetwork().isolateMarket("left");
+
+        placeAndClear("a", buy(5000));
+
+        assertThat(sumWatts(1, "c")).isEqualTo(LIMIT_WATTS);
+        assertThat(sumWatts(1, "a")).isEqualTo(expectedWatts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 5000"})
+    void parentDoesNotReuseHeadroomThatItHadGranted(boolean recovers, long expectedWatts) {
+        createGrid(0, 0, 0, 1);
+        Runnable rollback = prepareRollback("substation", recovers);
+        placeAndClear("c", buy(5000));
+        rollback.run();
+
+        placeAndClear("a", buy(5000));
+
+        assertThat(grid.listEvents("a").stream()
+                        .mapToLong(RecordedEvent::filledWh)
+                        .max())
+                .hasValue(expectedWatts / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 10000", "false, 5000"})
+    void peersAcceptTheMessagesOfARestoredMarket(boolean recovers, long expectedWatts) {
+        createGrid(0, 0, 1, 0);
+        Runnable rollback = prepareRollback("left", recovers);
+        grid.runTicks(400);
+        long lostQuoteVersion = grid.getQuote("left").version();
+        rollback.run();
+
+        placeAndClear("a", buy(5000));
+
+        assertThat(sumWatts(1, "a")).isEqualTo(expectedWatts);
+        assertThat(grid.getQuote("left").version() > lostQuoteVersion).isEqualTo(recovers);
+    }
+
+    @Test
+    void fillWhoseCancelWasLostIsCurtailedInsteadOfTheSiblingsFill() {
+        createGrid(0, 0, 1, 0);
+        placeAndClear("a", buy(5000));
+        Runnable rollback = prepareRollback("left", true);
+        grid.cancel("a");
+        placeAndClear("c", buy(5000));
+        List<RecordedEvent> expectedEvents = grid.listEvents("c");
+        rollback.run();
+
+        grid.runPriceRounds();
+
+        assertThat(sumWatts(1, "a")).isZero();
+        assertThat(sumWatts(1, "c")).isEqualTo(LIMIT_WATTS);
+        assertThat(grid.listEvents("c")).isEqualTo(expectedEvents);
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
+    @Test
+    void buyThatReliedOnALostSellIsCurtailed() {
+        createGrid(0, 0, 1, 0);
+        Runnable rollback = prepareRollback("left", true);
+        grid.place("a", sell(2500));
+        placeAndClear("c", buy(7500).withPower(15_000));
+        assertThat(sumWatts(1, "c")).isEqualTo(15_000);
+        rollback.run();
+
+        grid.runTicks(40);
+
+        assertThat(sumWatts(1, "a", "c")).isEqualTo(LIMIT_WATTS);
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
+    @Test
+    void shardsThatLoseDifferentEntriesResumeInsideTheLimit() {
+        for (int seed = 0; seed < Integer.getInteger("recoverySeedCount", 200); seed++) {
+            Random random = new Random(seed);
+            createGrid(0, random.nextInt(2), random.nextInt(3), random.nextInt(4));
+            grid.getNetwork()
+                    .setPolicy(message ->
+                            random.ints(random.nextInt(3), 0, 600).boxed().toList());
+            List<Runnable> rollbacks = new ArrayList<>();
+            for (int count = random.nextInt(5); count >= 0; count--) {
+                submitRandomCommands(random);
+                rollbacks.add(prepareRollback(grid.listMarketIds().get(random.nextInt(4)), true));
+            }
+            submitRandomCommands(random);
+            for (Runnable rollback : rollbacks) {
+                rollback.run();
+                grid.runTicks(random.nextInt(2) * random.nextInt(6));
+            }
+            submitRandomCommands(random);
+            grid.getNetwork().clearFaults();
+            grid.runTicks(60);
+
+            assertThat(countRecoveringMarkets())
+                    .as("recovering markets, seed %d", seed)
+                    .isZero();
+            for (int round = 0; round < 3; round++) {
+                for (int slot = 1; slot <= 2; slot++) {
+                    assertThat(Math.abs(sumWatts(slot, "a", "b", "c", "d")))
+                            .as("flow, seed %d", seed)
+                            .isLessThanOrEqualTo(LIMIT_WATTS);
+                }
+                submitRandomCommands(random);
+            }
+        }
+    }
+
+    private void submitRandomCommands(Random random) {
+        for (int count = 0; count < 6; count++) {
+            String deviceId = grid.listDeviceIds().get(random.nextInt(4));
+            List<DeviceDetail.Order> orders = grid.getDevice(deviceId).orders();
+            TestOrder order = TestOrder.of(random.nextInt(3) == 0 ? Side.SELL : Side.BUY, 500 + random.nextInt(12_000))
+                    .withPower(20_000)
+                    .withSlots(1, 1 + random.nextInt(2));
+            if (orders.isEmpty()) {
+                grid.submit(deviceId, Action.PLACE, "order-" + random.nextInt(1_000_000), order, Command.NO_QUOTE);
+            } else {
+                grid.submit(deviceId, Action.CANCEL, orders.get(0).orderId(), order, Command.NO_QUOTE);
+            }
+            grid.runTicks(random.nextInt(10));
+        }
+    }
+
+    private void createGrid(int gspShard, int substationShard, int leftShard, int rightShard) {
+        grid = GridBuilder.describeTree(LIMIT_WATTS, 2 * LIMIT_WATTS, 4 * LIMIT_WATTS)
+                .assignShard("gsp", gspShard)
+                .assignShard("substation", substationShard)
+                .assignShard("left", leftShard)
+                .assignShard("right", rightShard)
+                .build();
+        grid.setChecksEnabled(false);
+    }
+
+    /** Returns an action that puts the market's shard back into its present state. */
+    private Runnable prepareRollback(String marketId, boolean recovers) {
+        TestShard shard = grid.getShard(marketId);
+        List<ByteBuffer> snapshot = Snapshots.takeSnapshot(shard.getEngine());
+        return () -> {
+            shard.rollBack(snapshot);
+            if (recovers) {
+                grid.applyInput(shard, MarketShard::beginRecovery);
+            }
+        };
+    }
+
+    private void placeAndClear(String deviceId, TestOrder order) {
+        grid.place(deviceId, order);
+        grid.runTicks(40);
+    }
+
+    private long sumWatts(int slot, String... deviceIds) {
+        return Arrays.stream(deviceIds)
+                .flatMap(deviceId -> grid.getDevice(deviceId).orders().stream())
+                .flatMap(order -> order.schedule().stream())
+                .filter(fill -> fill.startMillis() == TestGrid.toSlotMillis(slot))
+                .mapToLong(DeviceDetail.Fill::powerWatts)
+                .sum();
+    }
+
+    private int countRecoveringMarkets() {
+        return grid.getShards().stream()
+                .mapToInt(shard -> shard.getEngine().getQueries().countRecoveringMarkets())
+                .sum();
+    }
+}
