@@ -41,6 +41,11 @@ final class ReplayCommand implements Runnable {
                 summary.shardCount(),
                 summary.fillCount(),
                 outputDirectory);
+        if (summary.unreplicatedEntryCount() > 0) {
+            output.printf(
+                    "Final log entries on no majority of disks: %d. They are included, and commit when the cluster restarts from these disks.%n",
+                    summary.unreplicatedEntryCount());
+        }
         if (summary.recomputedFromMillis() > 0) {
             output.printf(
                     "Some logs start at %s. Earlier rows come from the event history.%n",

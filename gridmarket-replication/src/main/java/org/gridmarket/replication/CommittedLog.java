@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.LogPosition;
@@ -99,6 +100,32 @@ public final class CommittedLog implements Closeable {
     /** Returns the snapshot at which the retained entries start, or null if they start at entry 1. */
     public @Nullable SnapshotSource getBaseSnapshot() {
         return baseSnapshot;
+    }
+
+    /**
+     * Returns how many entries at the end are in no majority of the directories. Either they were in flight at the stop, or
+     * they were acknowledged and another copy is missing; the directories cannot tell which.
+     */
+    public long countUnreplicatedEntries() throws IOException {
+        ReplicaStorage best = replicas.get(0);
+        long index = best.getLastPosition().index();
+        while (index > best.snapshots().getLatestPosition().index()
+                && !isOnQuorum(
+                        Objects.requireNonNull(best.log().readRecord(index)).position())) {
+            index--;
+        }
+        return best.getLastPosition().index() - index;
+    }
+
+    private boolean isOnQuorum(LogPosition position) throws IOException {
+        List<String> nodeIds = new ArrayList<>();
+        for (ReplicaStorage replica : replicas) {
+            if (replica.snapshots().getLatestPosition().index() >= position.index()
+                    || replica.log().containsPosition(position)) {
+                nodeIds.add(replica.vote().getState().getNodeId());
+            }
+        }
+        return Memberships.isQuorum(replicas.get(0).getMembership(), nodeIds::contains);
     }
 
     /** Visits every entry after the base snapshot, in order. A damaged archive file is read from another replica. */

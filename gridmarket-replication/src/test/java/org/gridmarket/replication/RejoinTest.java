@@ -45,7 +45,13 @@ class RejoinTest extends ClusterFixture {
     void fullRestartAndReplayUseTheOnlyCompleteLog() throws IOException {
         commitWithoutNodeC();
         cluster.stopNodes("a", "b", "c");
+        try (CommittedLog log = cluster.openCommittedLog("a", "b", "c")) {
+            assertThat(log.countUnreplicatedEntries()).isZero();
+        }
         cluster.rollBackDisk("b");
+        try (CommittedLog log = cluster.openCommittedLog("a", "b", "c")) {
+            assertThat(log.countUnreplicatedEntries()).isGreaterThanOrEqualTo(3);
+        }
         cluster.assertReplayLosesNoValue("a", "b", "c");
 
         // Node a answers probes but cannot start Raft, so b and c are a running majority without the entries.

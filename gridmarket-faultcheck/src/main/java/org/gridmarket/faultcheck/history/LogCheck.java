@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.scenario.result.FillsWriter;
 import org.gridmarket.scenario.result.SettlementWriter;
@@ -23,6 +24,9 @@ public final class LogCheck {
 
     /** Reads fills.csv and settlement.csv from {@code recordDirectory}, and writes the replay's files below it. */
     public static void checkLogs(Path dataDirectory, Path recordDirectory, Findings findings) throws IOException {
+        if (!Files.exists(recordDirectory.resolve(SettlementWriter.FILE_NAME))) {
+            throw new InvalidInputException("directory " + recordDirectory + " holds no completed record");
+        }
         Path replayDirectory = recordDirectory.resolve("replay");
         Replay.writeResults(dataDirectory, replayDirectory);
         compareFills(

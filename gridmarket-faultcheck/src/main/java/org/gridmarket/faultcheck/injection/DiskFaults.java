@@ -84,6 +84,17 @@ final class DiskFaults {
         target.sleepBetween(2500, 3000);
     }
 
+    /** Replicas store the same data, so their disks tend to fill together. */
+    static void fillAllDisks(Target target) throws IOException, InterruptedException {
+        for (NodeProcess node : target.listNodes()) {
+            node.getShim().setValue(Shim.Setting.IS_DISK_FULL, 1);
+            target.sleepBetween(300, 1500);
+        }
+        for (NodeProcess node : target.listNodes()) {
+            node.removeFaults();
+        }
+    }
+
     static void delaySyncs(Target target) throws IOException, InterruptedException {
         holdSetting(target, Shim.Setting.SYNC_DELAY_MILLIS, target.random().nextLong(50, 800));
     }

@@ -29,7 +29,9 @@ public enum Fault {
     SLOW_DISK(DiskFaults::delaySyncs),
     STALLED_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.SYNC_DELAY_MILLIS, Long.MAX_VALUE)),
     FULL_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_DISK_FULL, 1)),
-    FAILING_FSYNC(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_SYNC_FAILING, 1));
+    FAILING_FSYNC(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_SYNC_FAILING, 1)),
+    ALL_DISKS_FULL(DiskFaults::fillAllDisks),
+    OVERLAPPING(OverlappingFaults::injectFaults);
 
     @FunctionalInterface
     private interface Procedure {

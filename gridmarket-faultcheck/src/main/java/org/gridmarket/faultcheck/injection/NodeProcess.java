@@ -11,7 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Random;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +88,23 @@ final class NodeProcess {
         sendSignal("CONT");
     }
 
+    /** Call it after a kill. Returns the number of bytes dropped. */
+    long dropUnsyncedBytes(long seed) throws IOException {
+        return disk.dropUnsyncedBytes(shim.readSyncedSizesByInode(), new Random(seed));
+    }
+
+    /** Clears the shim's settings, and resumes or starts the node. */
+    void removeFaults() throws IOException, InterruptedException {
+        for (Shim.Setting setting : Shim.Setting.values()) {
+            shim.setValue(setting, 0);
+        }
+        if (process == null) {
+            startProcess();
+        } else {
+            resumeProcess();
+        }
+    }
+
     /** Copies the disk of the running node, as a volume snapshot would. */
     void copyDisk() throws IOException, InterruptedException {
         pauseProcess();
@@ -116,9 +133,9 @@ final class NodeProcess {
     }
 
     private void sendSignal(String name) throws IOException, InterruptedException {
-        Programs.runProgram(
-                "sh",
-                "-c",
-                "kill -s " + name + " " + Objects.requireNonNull(process).pid());
+        Process running = process;
+        if (running != null) {
+            Programs.runProgram("sh", "-c", "kill -s " + name + " " + running.pid());
+        }
     }
 }

@@ -49,7 +49,7 @@ final class ProcessFaults {
     static void cutPower(Target target) throws IOException, InterruptedException {
         NodeProcess.killProcesses(target.listNodes());
         for (NodeProcess node : target.listNodes()) {
-            long byteCount = node.getDisk().dropUnsyncedBytes(node.getShim().readSyncedSizesByInode(), target.random());
+            long byteCount = node.dropUnsyncedBytes(target.random().nextLong());
             target.writeNote(node.getId() + " lost " + byteCount + " unsynced bytes");
         }
         startAll(target);

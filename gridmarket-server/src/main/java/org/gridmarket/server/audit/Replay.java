@@ -23,8 +23,14 @@ public final class Replay {
      *
      * @param recomputedFromMillis 0 if all logs are whole; otherwise the market time before which some rows were copied
      *     from the event history, because their log entries have passed the retention
+     * @param unreplicatedEntryCount the final entries that are on no majority of disks, and may not have been acknowledged
      */
-    public record Summary(int shardCount, long commandCount, long fillCount, long recomputedFromMillis) {}
+    public record Summary(
+            int shardCount,
+            long commandCount,
+            long fillCount,
+            long recomputedFromMillis,
+            long unreplicatedEntryCount) {}
 
     public static Summary writeResults(Path dataDirectory, Path outputDirectory) {
         List<StoredShard> shards = StoredShard.findAll(dataDirectory);
@@ -45,7 +51,10 @@ public final class Replay {
                     results.stream()
                             .mapToLong(result -> result.startMillis)
                             .max()
-                            .orElse(0));
+                            .orElse(0),
+                    results.stream()
+                            .mapToLong(result -> result.unreplicatedEntryCount)
+                            .sum());
         }
     }
 
@@ -62,6 +71,7 @@ public final class Replay {
         private final List<SettlementRow> rows = new ArrayList<>();
         private long commandCount;
         private long startMillis;
+        private long unreplicatedEntryCount;
 
         ShardResult(StoredShard shard, FillSink sink) {
             this.shard = shard;
@@ -72,6 +82,11 @@ public final class Replay {
         public void onStart(long index, ShardView view) throws IOException {
             startMillis = view.queries().getMarketMillis();
             HistoryPrefix.read(shard, view.historyPosition(), this);
+        }
+
+        @Override
+        public void onUnreplicatedEntries(long entryCount) {
+            unreplicatedEntryCount = entryCount;
         }
 
         @Override

@@ -30,6 +30,9 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
         /** Receives the state at which the retained log starts, after entry {@code index}, which may be 0. */
         default void onStart(long index, ShardView view) throws IOException {}
 
+        /** Receives {@link CommittedLog#countUnreplicatedEntries}. */
+        default void onUnreplicatedEntries(long entryCount) {}
+
         /** Receives an entry before it is applied. */
         default void onStamp(long term, LogEntry entry) {}
 
@@ -76,6 +79,7 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
     /** Applies the whole retained log, and returns the final state. */
     ShardView replay(Visitor visitor) throws IOException {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
+            visitor.onUnreplicatedEntries(log.countUnreplicatedEntries());
             SnapshotSource baseSnapshot = log.getBaseSnapshot();
             EntryApplier applier = EntryApplier.load(baseSnapshot, loadSkippedInputs(), visitor);
             visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView());

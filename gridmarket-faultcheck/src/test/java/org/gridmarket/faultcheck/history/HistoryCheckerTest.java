@@ -1,0 +1,139 @@
+package org.gridmarket.faultcheck.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.gridmarket.client.EventPage;
+import org.gridmarket.client.MarketClock;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.OrderProto;
+import org.junit.jupiter.api.Test;
+
+/** Histories that are correct but look wrong, or the reverse. tools/plant_faults.py tests the checker on real bugs. */
+class HistoryCheckerTest {
+    private static final long NOW_MILLIS = 100 * Slots.LENGTH_MILLIS;
+    private static final long SLOT_MILLIS = NOW_MILLIS + Slots.LENGTH_MILLIS;
+    private static final Observation SAMPLE_START = new Observation.FlowSampleStarted();
+    private static final Observation SAMPLE_END = new Observation.FlowSampleEnded();
+
+    private final Findings findings = new Findings();
+    private final HistoryChecker checker = new HistoryChecker(
+            findings,
+            new Network(List.of(
+                    new NetworkNode("root", null, NodeKind.GSP, 1000, 1000),
+                    new NetworkNode("a", "root", NodeKind.FEEDER, 1000, 1000),
+                    new NetworkNode("b", "root", NodeKind.FEEDER, 1000, 1000))),
+            new MarketClock(NOW_MILLIS, 1, System.nanoTime()));
+
+    @Test
+    void acceptsFillThatArrivesBeforeTheReleaseThatAllowedIt() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 800),
+                        createDelivery("b", 1, 800),
+                        SAMPLE_START,
+                        createDelivery("a", 2, -800),
+                        SAMPLE_END))
+                .isEmpty();
+    }
+
+    @Test
+    void findsOneWattOfOverloadThatIsLaterReleased() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 500),
+                        createDelivery("b", 1, 501),
+                        SAMPLE_START,
+                        SAMPLE_END,
+                        createDelivery("a", 2, -500)))
+                .containsExactly(Promise.LIMITS);
+    }
+
+    @Test
+    void findsExportOverloadInTheFinalSchedule() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, -500),
+                        createDelivery("b", 1, -501),
+                        new Observation.RunEnded(SLOT_MILLIS + 1)))
+                .containsExactly(Promise.LIMITS);
+    }
+
+    @Test
+    void appliesLowerLimitOnlyOnceItIsEffective() {
+        Operation.SetLimit limit =
+                new Operation.SetLimit("root", SLOT_MILLIS, SLOT_MILLIS + Slots.LENGTH_MILLIS, 500, 500);
+        Observation report =
+                new Observation.LimitEffective(limit, List.of(new Observation.SlotLimits(SLOT_MILLIS, 500, 500)));
+
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 800),
+                        new Observation.LimitRequested(limit),
+                        SAMPLE_START,
+                        report,
+                        SAMPLE_END))
+                .isEmpty();
+        assertThat(checkHistory(SAMPLE_START, SAMPLE_END)).containsExactly(Promise.LIMITS);
+    }
+
+    @Test
+    void findsSkippedEvent() {
+        assertThat(checkHistory(createDelivery("a", 1, 10), createDelivery("a", 3, 10)))
+                .containsExactly(Promise.EVENT_ORDER);
+    }
+
+    @Test
+    void findsChangedEvent() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 10),
+                        new Observation.EventRedelivered(
+                                createDelivery("a", 1, 11).event())))
+                .containsExactly(Promise.DURABILITY);
+    }
+
+    @Test
+    void findsEventThatTheFinalHistoryLacks() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 10),
+                        new Observation.SettlementRequested(),
+                        new Observation.RunEnded(NOW_MILLIS)))
+                .containsExactly(Promise.DURABILITY);
+    }
+
+    @Test
+    void acceptsConcurrentReadAndFindsStaleOne() {
+        Observation.PageRequested request = new Observation.PageRequested("a-device", 0);
+        Observation emptyPage = new Observation.PageReceived(request, new EventPage(List.of(), 0));
+
+        assertThat(checkHistory(request, createDelivery("a", 1, 10), emptyPage)).isEmpty();
+        assertThat(checkHistory(request, emptyPage)).containsExactly(Promise.LINEARIZABLE_READS);
+    }
+
+    private Set<Promise> checkHistory(Observation... observations) {
+        Stream.of(observations).forEach(checker);
+        return findings.getViolatedPromises();
+    }
+
+    /** Creates the delivery of an event that changes the whole of the next slot by {@code watts}. */
+    private static Observation.EventDelivered createDelivery(String feederId, long sequence, long watts) {
+        long hasStartDurationAndPower = 0b11100;
+        long halfHourSpan = 1 << 2;
+        return new Observation.EventDelivered(
+                1,
+                DecodedEvent.decode(OrderProto.DeviceEvent.newBuilder()
+                        .setDeviceId(feederId + "-device")
+                        .setFeederId(feederId)
+                        .setOrderId("order")
+                        .setSequence(sequence)
+                        .setTimeMillis(NOW_MILLIS)
+                        .setType(OrderProto.EventType.EVENT_TYPE_FILLED)
+                        .setStatus(OrderProto.OrderStatus.ORDER_STATUS_FILLED)
+                        .setQuoteVersion(1)
+                        .addAllChanges(List.of(hasStartDurationAndPower, halfHourSpan, halfHourSpan, watts, 0L))
+                        .build()
+                        .toByteString()));
+    }
+}
