@@ -63,7 +63,7 @@ BUGS = {
         r"(child|children\[index\])\.getAllowance\(row\)",
         r"Math.min(\g<0>, \1.getTarget(row))",
         "--nodes 6 --kinds cut_parents",
-        ("LIMITS",),
+        ("LIMITS", "AUDIT"),
     ),
     "quotes-never-expire": PlantedBug(
         "core.time.ShardClock", r"return index >= 0 &&[^;]*;", "return index >= 0;", "--nodes 3 --kinds pause_leader", ("QUOTES",)

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.order.Command;
@@ -51,8 +52,11 @@ final class CommandCheck implements Consumer<Observation> {
     }
 
     private static Promise selectPromise(Observation.CommandSent request, CommandResult result) {
-        if (result instanceof CommandResult.Failed) {
-            return Promise.RECOVERY;
+        if (result instanceof CommandResult.Failed failed) {
+            // The stream resumes at a history position that the shard has delivered, so it must be found.
+            return failed.exception().getKind() == ClientException.Kind.NOT_FOUND
+                    ? Promise.DURABILITY
+                    : Promise.RECOVERY;
         }
         // An unexpected gap means that the market has forgotten an earlier command.
         return result instanceof CommandResult.Gap && request.intent() != Observation.Intent.GAP

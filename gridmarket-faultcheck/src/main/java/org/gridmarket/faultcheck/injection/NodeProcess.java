@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,9 @@ final class NodeProcess {
 
     private void sendSignal(String name) throws IOException, InterruptedException {
         Process running = process;
+        if (running != null && !running.isAlive()) {
+            throw new ClusterException(getId() + " exited with code " + running.exitValue() + "; see " + getLogFile());
+        }
         if (running != null) {
             Programs.runProgram("sh", "-c", "kill -s " + name + " " + running.pid());
         }

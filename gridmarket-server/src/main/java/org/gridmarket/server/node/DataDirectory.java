@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ import org.gridmarket.server.control.ControlView;
 import org.gridmarket.server.placement.CellLayout;
 import org.gridmarket.server.security.PrivateFiles;
 import org.gridmarket.server.shard.ShardDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Everything that a node writes. A running node holds a lock on one of its files, which contains its process id. */
 public final class DataDirectory {
@@ -25,6 +28,13 @@ public final class DataDirectory {
     private static final int LOCK_ATTEMPT_COUNT = 20;
 
     private static final long LOCK_RETRY_MILLIS = 100;
+    private static final long WRITE_RETRY_MILLIS = 2000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+
+    @FunctionalInterface
+    private interface Write {
+        void run() throws IOException;
+    }
 
     private final NodeBundle bundle;
     private final Path path;
@@ -77,7 +87,7 @@ public final class DataDirectory {
         if (!Files.isDirectory(path)) {
             PrivateFiles.createDirectories(path);
         }
-        checkIdentity();
+        retryUntilWritten(this::checkIdentity);
         FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         for (int attempt = 1; !tryLock(channel); attempt++) {
             if (attempt == LOCK_ATTEMPT_COUNT) {
@@ -88,9 +98,25 @@ public final class DataDirectory {
             Thread.sleep(LOCK_RETRY_MILLIS);
         }
         // A fixed width lets the write reuse the file's block, so it also succeeds on a full disk.
-        channel.write(StandardCharsets.US_ASCII.encode(
-                String.format("%-19s%n", ProcessHandle.current().pid())));
+        String processId = String.format("%-19s%n", ProcessHandle.current().pid());
+        retryUntilWritten(() -> channel.write(StandardCharsets.US_ASCII.encode(processId), 0));
         return channel;
+    }
+
+    /** Waits for a full or failing disk, as a replica does. A file that cannot be opened is a configuration error. */
+    private void retryUntilWritten(Write write) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                write.run();
+                return;
+            } catch (FileSystemException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                LOGGER.error(
+                        "Cannot write to {}; retrying in {} ms: {}", path, WRITE_RETRY_MILLIS, exception.toString());
+                Thread.sleep(WRITE_RETRY_MILLIS);
+            }
+        }
     }
 
     private static boolean tryLock(FileChannel channel) throws IOException {
