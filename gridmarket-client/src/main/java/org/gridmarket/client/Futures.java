@@ -26,7 +26,8 @@ public final class Futures {
     }
 
     /** Starts {@code call} for every key at once, and returns the values in the order of the keys. */
-    static <K, V> CompletableFuture<Map<K, V>> gather(Collection<K> keys, Function<K, CompletableFuture<V>> call) {
+    public static <K, V> CompletableFuture<Map<K, V>> gather(
+            Collection<K> keys, Function<K, CompletableFuture<V>> call) {
         Map<K, CompletableFuture<V>> futures = new LinkedHashMap<>();
         keys.forEach(key -> futures.put(key, call.apply(key)));
         return CompletableFuture.allOf(futures.values().toArray(CompletableFuture[]::new))

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -108,6 +110,22 @@ public final class Queries {
                 .thenApply(response -> response.getDevicesList().stream()
                         .map(NetworkCodec::decode)
                         .toList());
+    }
+
+    /** Returns the size of {@link #listDevices} for each feeder where it is not 0. Every shard scans its devices. */
+    public CompletableFuture<SortedMap<String, Integer>> countDevices() {
+        return getRoutingTable()
+                .thenCompose(table -> Futures.gather(
+                        table.shards().keySet(),
+                        shardId -> callShard(
+                                shardId, QueryServiceGrpc.getCountDevicesMethod(), Queries::createShardRequest)))
+                .thenApply(responses -> {
+                    SortedMap<String, Integer> deviceCounts = new TreeMap<>();
+                    responses
+                            .values()
+                            .forEach(response -> deviceCounts.putAll(response.getDeviceCountsByFeederIdMap()));
+                    return deviceCounts;
+                });
     }
 
     /** Returns a device's feeder. The answer may come from the cache, and so does not prove that the token is valid. */

@@ -11,6 +11,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
+import org.gridmarket.protocol.v1.CountDevicesResponse;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
 import org.gridmarket.protocol.v1.GetShardResponse;
@@ -25,6 +26,7 @@ import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.ShardRequest;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.server.history.SettlementHistory;
+import org.gridmarket.server.shard.DeviceScope;
 import org.gridmarket.server.shard.ShardLeader;
 import org.gridmarket.server.shard.ShardView;
 
@@ -85,6 +87,24 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             devices.stream()
                     .filter(device -> caller.canReadDevice(device.id()))
                     .forEach(device -> response.addDevices(NetworkCodec.encode(device)));
+            return response.build();
+        });
+    }
+
+    /** Holds the shard's lock for one feeder at a time, so log entries are applied during the scan. */
+    @Override
+    public void countDevices(ShardRequest request, StreamObserver<CountDevicesResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            DeviceScope scope = caller.getScope();
+            CountDevicesResponse.Builder response = CountDevicesResponse.newBuilder();
+            for (String marketId : query(leader, ShardQueries::listMarketIds)) {
+                long deviceCount = query(leader, queries -> queries.listDevices(marketId)).stream()
+                        .filter(device -> scope.contains(device.id()))
+                        .count();
+                if (deviceCount > 0) {
+                    response.putDeviceCountsByFeederId(marketId, (int) deviceCount);
+                }
+            }
             return response.build();
         });
     }
