@@ -64,6 +64,7 @@ public final class QueryCommands {
             JsonNode page = api.get("/v1/markets" + ApiClient.formatQuery(query));
             if (!printsJson) {
                 page.path("markets").forEach(market -> selectColumns((ObjectNode) market));
+                ((ObjectNode) page).remove("unavailableMarkets");
             }
             return printResponse(page);
         }

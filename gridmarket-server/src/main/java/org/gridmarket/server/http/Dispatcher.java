@@ -47,7 +47,7 @@ final class Dispatcher implements AutoCloseable {
         return runOnWorker(() -> router.dispatch(head, body))
                 .thenApplyAsync(Dispatcher::encodeBody, worker)
                 .orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(failure -> translateFailure(head, failure).toResponse());
+                .exceptionally(failure -> router.formatFailure(head, translateFailure(head, failure)));
     }
 
     CompletableFuture<Optional<String>> readChunk(Response.StreamedBody body, BooleanSupplier isConnected) {

@@ -29,6 +29,10 @@ public final class HttpException extends RuntimeException {
         return new HttpException(HttpResponseStatus.UNAUTHORIZED, "unauthenticated", message);
     }
 
+    public static HttpException permissionDenied(String message) {
+        return new HttpException(HttpResponseStatus.FORBIDDEN, "permission_denied", message);
+    }
+
     public static HttpException notFound(String message) {
         return new HttpException(HttpResponseStatus.NOT_FOUND, "not_found", message);
     }
@@ -48,8 +52,20 @@ public final class HttpException extends RuntimeException {
         return withDetail("retryAfterMillis", millis);
     }
 
+    public HttpResponseStatus getStatus() {
+        return status;
+    }
+
+    public String getCode() {
+        return String.valueOf(body.get("error"));
+    }
+
     Response toResponse() {
-        Response response = Response.json(body).withStatus(status);
+        return toResponse(body);
+    }
+
+    Response toResponse(Object jsonBody) {
+        Response response = Response.json(jsonBody).withStatus(status);
         return switch (status.code()) {
             case 401 -> response.withHeader("WWW-Authenticate", "Bearer");
             case 429, 503 -> response.withHeader("Retry-After", Long.toString((retryAfterMillis + 999) / 1000));

@@ -42,6 +42,13 @@ public final class Request {
         return Field.ofText(name, values.isEmpty() ? null : values.get(0));
     }
 
+    /** Returns every value of a query parameter that may be repeated. */
+    public List<Field> listQueryParameters(String name) {
+        return queryParameters.getOrDefault(name, List.of()).stream()
+                .map(value -> Field.ofText(name, value))
+                .toList();
+    }
+
     public Field getHeader(String name) {
         return Field.ofText(name, headers.get(name));
     }

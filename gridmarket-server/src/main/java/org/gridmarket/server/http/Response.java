@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** An immutable HTTP response. */
 public record Response(HttpResponseStatus status, Map<String, String> headers, Body body) {
@@ -41,7 +42,12 @@ public record Response(HttpResponseStatus status, Map<String, String> headers, B
 
     /** Returns status 200 with {@code value} encoded by {@link Json#encode}. */
     public static Response json(Object value) {
-        return deferred("application/json", () -> Json.encode(value).getBytes(StandardCharsets.UTF_8));
+        return deferredJson(() -> value);
+    }
+
+    /** As {@link #json}, for a value that is too costly to compute on an event loop. */
+    public static Response deferredJson(Supplier<Object> value) {
+        return deferred("application/json", () -> Json.encode(value.get()).getBytes(StandardCharsets.UTF_8));
     }
 
     public static Response bytes(String contentType, byte[] content) {

@@ -11,12 +11,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Maps methods and path templates, such as {@code /v1/devices/{id}}, to handlers. Routes may be added at any time. */
 public final class Router {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final Map<String, Function<HttpException, Object>> errorFormatsByPathPrefix = new ConcurrentHashMap<>();
 
     /** Answers the requests of one route. */
     @FunctionalInterface
@@ -35,6 +38,19 @@ public final class Router {
             throw new IllegalArgumentException("route '" + route.describe() + "' already exists");
         }
         routes.add(route);
+    }
+
+    /** Makes {@code format} produce the JSON body of failures under {@code pathPrefix}, for a protocol with its own. */
+    public void addErrorFormat(String pathPrefix, Function<HttpException, Object> format) {
+        errorFormatsByPathPrefix.put(pathPrefix, format);
+    }
+
+    Response formatFailure(HttpRequest head, HttpException failure) {
+        return errorFormatsByPathPrefix.entrySet().stream()
+                .filter(format -> head.uri().startsWith(format.getKey()))
+                .map(format -> failure.toResponse(format.getValue().apply(failure)))
+                .findFirst()
+                .orElseGet(failure::toResponse);
     }
 
     /** Returns each route as its method and template, such as {@code GET /v1/devices/{id}}. */
@@ -61,10 +77,9 @@ public final class Router {
             throw HttpException.notFound("path '" + String.join("/", target.segments()) + "' is unknown");
         }
         String message = "method " + method + " is not allowed; expected one of " + allowedMethods;
-        return CompletableFuture.completedFuture(
-                new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "method_not_allowed", message)
-                        .toResponse()
-                        .withHeader("Allow", String.join(", ", allowedMethods)));
+        return CompletableFuture.completedFuture(formatFailure(
+                        head, new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "method_not_allowed", message))
+                .withHeader("Allow", String.join(", ", allowedMethods)));
     }
 
     private record Target(List<String> segments, Map<String, List<String>> query) {

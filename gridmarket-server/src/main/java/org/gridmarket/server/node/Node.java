@@ -31,10 +31,13 @@ import org.gridmarket.server.control.ControlService;
 import org.gridmarket.server.control.MemberAddresses;
 import org.gridmarket.server.control.RoutingService;
 import org.gridmarket.server.grpc.ShardServices;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpLimits;
 import org.gridmarket.server.http.HttpServer;
 import org.gridmarket.server.http.Router;
 import org.gridmarket.server.http.api.HttpApi;
+import org.gridmarket.server.http.dashboard.Dashboard;
+import org.gridmarket.server.http.openadr.OpenAdrApi;
 import org.gridmarket.server.security.NodeTls;
 import org.gridmarket.server.security.TokenInterceptor;
 import org.gridmarket.server.shard.ShardHost;
@@ -101,7 +104,7 @@ public final class Node {
         control.start();
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, shards, client);
-        startHttpServer(client, shards);
+        startHttpServer(cache, client, shards);
         control.markServing();
     }
 
@@ -138,9 +141,12 @@ public final class Node {
                 services));
     }
 
-    private void startHttpServer(GridClient client, ShardHost shards) throws IOException {
+    private void startHttpServer(ControlCache cache, GridClient client, ShardHost shards) throws IOException {
         Router router = new Router();
-        HttpApi.addRoutes(router, client, shards);
+        Gateway gateway = new Gateway(router, client, () -> cache.getView().getCallersBySecretHash());
+        HttpApi.addRoutes(router, gateway, shards);
+        OpenAdrApi.addRoutes(router, gateway, MemberAddresses.formatHttpUrl(member, tls != null));
+        Dashboard.addRoutes(router, /* demo= */ false);
         addComponent(HttpServer.start(
                 eventLoops,
                 new InetSocketAddress(bindAddress, member.getHttpPort()),

@@ -14,23 +14,33 @@ import org.gridmarket.protocol.control.ListTokensRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.grpc.Caller;
 import org.gridmarket.server.grpc.Role;
+import org.gridmarket.server.http.CachedQuery;
 import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;
+import org.gridmarket.server.security.Tokens;
 
 /** Calls the control service: cluster status, new feeders, parameters and tokens. */
 final class ClusterRoutes {
     private ClusterRoutes() {}
 
-    private record TokenJson(String name, TokenScope.Role role, List<String> deviceIdPrefixes) {
-        static TokenJson of(TokenScope scope) {
-            return new TokenJson(scope.getName(), scope.getRole(), scope.getDeviceIdPrefixesList());
+    private record TokenJson(String name, Role role, List<String> deviceIdPrefixes) {
+        static TokenJson of(Caller caller) {
+            return new TokenJson(caller.name(), caller.role(), caller.deviceIdPrefixes());
         }
     }
 
     static void addTo(Gateway gateway) {
-        gateway.add(HttpMethod.GET, "/v1/cluster", ClusterRoutes::getStatus);
+        CachedQuery<Response> status = new CachedQuery<>(MarketCache.MAX_AGE);
+        gateway.addClusterWideQuery("/v1/cluster", (request, client) -> status.getOrRun(() -> getStatus(client)));
+        gateway.add(
+                HttpMethod.GET,
+                "/v1/caller",
+                (request, client) ->
+                        CompletableFuture.completedFuture(Response.json(TokenJson.of(gateway.authenticate(request)))));
         gateway.add(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
         gateway.add(HttpMethod.GET, "/v1/parameters", ClusterRoutes::getParameters);
         gateway.add(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
@@ -39,7 +49,7 @@ final class ClusterRoutes {
         gateway.add(HttpMethod.DELETE, "/v1/tokens/{name}", ClusterRoutes::revokeToken);
     }
 
-    private static CompletableFuture<Response> getStatus(Request request, GridClient client) {
+    private static CompletableFuture<Response> getStatus(GridClient client) {
         return client.callAnyNode(ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance())
                 .thenApply(status -> Response.json(ClusterJson.of(status)));
     }
@@ -82,7 +92,10 @@ final class ClusterRoutes {
         return client.callAnyNode(ControlGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance())
                 .thenApply(list -> Response.json(Map.of(
                         "tokens",
-                        list.getTokensList().stream().map(TokenJson::of).toList())));
+                        list.getTokensList().stream()
+                                .map(Tokens::toCaller)
+                                .map(TokenJson::of)
+                                .toList())));
     }
 
     private static CompletableFuture<Response> createToken(Request request, GridClient client) {

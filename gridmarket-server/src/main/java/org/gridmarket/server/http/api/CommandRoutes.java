@@ -9,6 +9,7 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;

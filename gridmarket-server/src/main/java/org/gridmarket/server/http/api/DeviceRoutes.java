@@ -9,6 +9,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;

@@ -2,9 +2,14 @@ package org.gridmarket.server.http.api;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
-import java.util.Map;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;
 
@@ -14,9 +19,12 @@ final class MarketRoutes {
 
     private record ClockJson(Instant time, double speed) {}
 
+    private record DevicePageJson(int matchCount, List<DeviceJson> devices) {}
+
     static void addTo(Gateway gateway) {
         gateway.add(HttpMethod.GET, "/v1/clock", MarketRoutes::getClock);
-        gateway.add(HttpMethod.GET, "/v1/markets", MarketSearch::searchMarkets);
+        MarketCache cache = new MarketCache();
+        gateway.addClusterWideQuery("/v1/markets", (request, client) -> searchMarkets(request, client, cache));
         gateway.add(HttpMethod.GET, "/v1/markets/{marketId}", MarketRoutes::getMarket);
         gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/quote", MarketRoutes::getQuote);
         gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/devices", MarketRoutes::listDevices);
@@ -41,10 +49,28 @@ final class MarketRoutes {
                 .thenApply(quote -> Response.json(QuoteJson.of(quote)));
     }
 
+    private static CompletableFuture<Response> searchMarkets(Request request, GridClient client, MarketCache cache) {
+        MarketSearch search = new MarketSearch(request);
+        return cache.getListing(client.getQueries())
+                .thenApply(listing -> Response.deferredJson(() -> search.createPage(listing)));
+    }
+
     private static CompletableFuture<Response> listDevices(Request request, GridClient client) {
-        return client.getQueries()
-                .listDevices(request.getPathId("marketId"))
-                .thenApply(devices -> Response.json(
-                        Map.of("devices", devices.stream().map(DeviceJson::of).toList())));
+        Optional<String> homeId =
+                request.getQueryParameter("homeId").asOptional().map(Field::asId);
+        long offset = request.getQueryParameter("offset").asLongOrElse(0, Integer.MAX_VALUE, 0);
+        long limit = request.getQueryParameter("limit")
+                .asLongOrElse(1, Limits.MAX_DEVICES_PER_FEEDER, Limits.MAX_DEVICES_PER_FEEDER);
+        return client.getQueries().listDevices(request.getPathId("marketId")).thenApply(devices -> {
+            List<Device> matches = devices.stream()
+                    .filter(device -> homeId.map(device.homeId()::equals).orElse(true))
+                    .toList();
+            List<DeviceJson> page = matches.stream()
+                    .skip(offset)
+                    .limit(limit)
+                    .map(DeviceJson::of)
+                    .toList();
+            return Response.json(new DevicePageJson(matches.size(), page));
+        });
     }
 }

@@ -1,33 +1,27 @@
 package org.gridmarket.server.http.api;
 
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.gridmarket.client.ClientException;
-import org.gridmarket.client.Futures;
-import org.gridmarket.client.GridClient;
-import org.gridmarket.client.Queries;
+import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.server.http.Field;
 import org.gridmarket.server.http.Request;
-import org.gridmarket.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
-/** Filters, sorts and pages the markets of all shards. It names the shards that do not answer instead of failing. */
+/**
+ * Filters, sorts and pages the markets of all shards. The markets of a shard that did not answer follow the others,
+ * with only what the routing table knows of them.
+ */
 final class MarketSearch {
     private static final int DEFAULT_PAGE_SIZE = 100;
     private static final int MAX_PAGE_SIZE = 10_000;
-    private static final long SHARD_TIMEOUT_SECONDS = 3;
 
     private enum SortKey {
         ID,
@@ -38,82 +32,103 @@ final class MarketSearch {
 
     private enum State {
         PENDING,
-        CUT_OFF
+        CUT_OFF,
+        ROOT
     }
 
-    private record Page(int matchCount, List<Integer> unavailableShardIds, List<MarketJson> markets) {}
+    record UnavailableMarket(String marketId, @Nullable String parentId, NodeKind kind) {}
 
-    private final Predicate<MarketOverview> filter;
+    record Page(
+            int matchCount,
+            List<MarketJson> markets,
+            List<Integer> unavailableShardIds,
+            int unavailableMatchCount,
+            List<UnavailableMarket> unavailableMarkets) {}
+
+    private final String lowerCaseText;
+    private final @Nullable String parentId;
+    private final @Nullable String pathEndId;
+    private final @Nullable NodeKind kind;
+    private final @Nullable State state;
     private final Comparator<MarketOverview> order;
     private final long offset;
     private final long limit;
-    private final List<MarketOverview> matches = new ArrayList<>();
-    private final Set<Integer> unansweredShardIds = new TreeSet<>();
 
-    private MarketSearch(Request request) {
-        filter = readFilter(request);
+    MarketSearch(Request request) {
+        lowerCaseText = request.getQueryParameter("search")
+                .asOptional()
+                .map(Field::asText)
+                .orElse("")
+                .toLowerCase(Locale.ROOT);
+        parentId = readId(request.getQueryParameter("parentId"));
+        pathEndId = readId(request.getQueryParameter("pathTo"));
+        kind = readEnum(request.getQueryParameter("kind"), NodeKind.class);
+        state = readEnum(request.getQueryParameter("state"), State.class);
         order = readOrder(request.getQueryParameter("sort"));
         offset = request.getQueryParameter("offset").asLongOrElse(0, Integer.MAX_VALUE, 0);
         limit = request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     }
 
-    static CompletableFuture<Response> searchMarkets(Request request, GridClient client) {
-        MarketSearch search = new MarketSearch(request);
-        Queries queries = client.getQueries();
-        return queries.getRoutingTable()
-                .thenCompose(table -> CompletableFuture.allOf(table.shards().keySet().stream()
-                        .map(shardId -> search.searchShard(queries, shardId))
-                        .toArray(CompletableFuture[]::new)))
-                .thenApply(searched -> Response.json(search.createPage()));
-    }
-
-    private CompletableFuture<Void> searchShard(Queries queries, int shardId) {
-        return queries.listMarkets(shardId)
-                .orTimeout(SHARD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .thenAccept(this::addMarkets)
-                .exceptionallyCompose(failure -> recordFailure(shardId, failure));
-    }
-
-    private synchronized void addMarkets(List<MarketOverview> markets) {
-        markets.stream().filter(filter).forEach(matches::add);
-    }
-
-    private synchronized CompletableFuture<Void> recordFailure(int shardId, Throwable failure) {
-        if (Futures.unwrap(failure) instanceof TimeoutException
-                || Gateway.hasKind(failure, ClientException.Kind.UNAVAILABLE)) {
-            unansweredShardIds.add(shardId);
-            return CompletableFuture.allOf();
-        }
-        return CompletableFuture.failedFuture(failure);
-    }
-
-    private synchronized Page createPage() {
-        List<MarketJson> markets = matches.stream()
+    Page createPage(MarketCache.Listing listing) {
+        RoutingTable table = listing.table();
+        Set<String> pathIds = listPathIds(table);
+        Set<Integer> unavailableShardIds = new TreeSet<>(table.shards().keySet());
+        unavailableShardIds.removeAll(listing.marketsByShardId().keySet());
+        List<MarketOverview> matches = listing.marketsByShardId().values().stream()
+                .flatMap(List::stream)
+                .filter(market -> matchesState(market)
+                        && matchesNode(
+                                market.node().id(),
+                                market.node().parentId(),
+                                market.node().kind(),
+                                pathIds))
                 .sorted(order)
-                .skip(offset)
-                .limit(limit)
-                .map(MarketJson::of)
                 .toList();
-        return new Page(matches.size(), List.copyOf(unansweredShardIds), markets);
+        List<UnavailableMarket> unavailableMatches = table.markets().values().stream()
+                .filter(market -> unavailableShardIds.contains(market.shardId())
+                        && matchesNode(market.id(), market.parentId(), market.kind(), pathIds))
+                .map(market -> new UnavailableMarket(market.id(), market.parentId(), market.kind()))
+                .sorted(Comparator.comparing(UnavailableMarket::marketId))
+                .toList();
+        List<MarketJson> markets =
+                matches.stream().skip(offset).limit(limit).map(MarketJson::of).toList();
+        List<UnavailableMarket> unavailableMarkets = unavailableMatches.stream()
+                .skip(Math.max(0, offset - matches.size()))
+                .limit(limit - markets.size())
+                .toList();
+        return new Page(
+                matches.size(),
+                markets,
+                List.copyOf(unavailableShardIds),
+                unavailableMatches.size(),
+                unavailableMarkets);
     }
 
-    private static Predicate<MarketOverview> readFilter(Request request) {
-        String text = request.getQueryParameter("search")
-                .asOptional()
-                .map(Field::asText)
-                .orElse("")
-                .toLowerCase(Locale.ROOT);
-        String parentId = request.getQueryParameter("parentId")
-                .asOptional()
-                .map(Field::asId)
-                .orElse(null);
-        NodeKind kind = readEnum(request.getQueryParameter("kind"), NodeKind.class);
-        State state = readEnum(request.getQueryParameter("state"), State.class);
-        return market -> market.node().id().toLowerCase(Locale.ROOT).contains(text)
-                && (parentId == null || parentId.equals(market.node().parentId()))
-                && (kind == null || kind == market.node().kind())
-                && (state != State.PENDING || market.changeStatus().isPending())
+    private Set<String> listPathIds(RoutingTable table) {
+        Set<String> pathIds = new HashSet<>();
+        for (RoutingTable.Market market = table.markets().get(pathEndId);
+                market != null;
+                market = table.markets().get(market.parentId())) {
+            pathIds.add(market.id());
+        }
+        return pathIds;
+    }
+
+    private boolean matchesNode(String id, @Nullable String nodeParentId, NodeKind nodeKind, Set<String> pathIds) {
+        return (parentId == null || parentId.equals(nodeParentId))
+                && (pathEndId == null || pathIds.contains(id))
+                && (kind == null || kind == nodeKind)
+                && (state != State.ROOT || nodeParentId == null)
+                && id.toLowerCase(Locale.ROOT).contains(lowerCaseText);
+    }
+
+    private boolean matchesState(MarketOverview market) {
+        return (state != State.PENDING || market.changeStatus().isPending())
                 && (state != State.CUT_OFF || market.cutOff());
+    }
+
+    private static @Nullable String readId(Field field) {
+        return field.isPresent() ? field.asId() : null;
     }
 
     private static Comparator<MarketOverview> readOrder(Field sort) {

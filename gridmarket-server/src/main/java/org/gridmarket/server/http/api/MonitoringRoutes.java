@@ -2,9 +2,8 @@ package org.gridmarket.server.http.api;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
-import org.gridmarket.protocol.control.ControlGrpc;
-import org.gridmarket.protocol.control.GetParametersRequest;
 import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;
 import org.gridmarket.server.http.Response;
 import org.gridmarket.server.http.Router;
@@ -19,13 +18,10 @@ final class MonitoringRoutes {
         router.add(HttpMethod.GET, "/healthz", request -> CompletableFuture.completedFuture(Response.EMPTY_OBJECT));
         router.add(HttpMethod.GET, "/readyz", request -> CompletableFuture.completedFuture(checkReadiness(host)));
         NodeMetrics metrics = new NodeMetrics(host);
-        // Any node answers GetParameters from its cache, so this checks the token even when no shard has a leader.
-        gateway.add(
-                HttpMethod.GET,
+        gateway.addClusterWideQuery(
                 "/metrics",
-                (request, client) -> client.callAnyNode(
-                                ControlGrpc.getGetParametersMethod(), GetParametersRequest.getDefaultInstance())
-                        .thenApply(authorized -> Response.deferred(NodeMetrics.CONTENT_TYPE, metrics::scrape)));
+                (request, client) -> CompletableFuture.completedFuture(
+                        Response.deferred(NodeMetrics.CONTENT_TYPE, metrics::scrape)));
     }
 
     private static Response checkReadiness(ShardHost host) {

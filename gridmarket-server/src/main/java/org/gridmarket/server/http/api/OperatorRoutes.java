@@ -11,6 +11,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;
 

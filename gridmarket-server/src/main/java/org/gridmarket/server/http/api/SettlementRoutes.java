@@ -13,6 +13,7 @@ import org.gridmarket.client.Queries;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.server.http.Field;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Json;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;

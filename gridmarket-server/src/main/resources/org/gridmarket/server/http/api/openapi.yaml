@@ -132,7 +132,7 @@ paths:
   /v1/markets:
     get:
       operationId: searchMarkets
-      summary: Lists markets.
+      summary: Lists markets, from a cache that the node refreshes after 1 s.
       parameters:
         - name: search
           in: query
@@ -142,14 +142,18 @@ paths:
           in: query
           description: Selects the children of this market.
           schema: {type: string}
+        - name: pathTo
+          in: query
+          description: Selects this market and its ancestors.
+          schema: {type: string}
         - name: kind
           in: query
           description: Selects one kind.
           schema: {$ref: "#/components/schemas/NodeKind"}
         - name: state
           in: query
-          description: Selects markets with a pending change, or with an overdue parent.
-          schema: {type: string, enum: [pending, cut_off]}
+          description: Selects markets with a pending change, with an overdue parent, or with no parent.
+          schema: {type: string, enum: [pending, cut_off, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend.
@@ -210,6 +214,19 @@ paths:
     get:
       operationId: listDevices
       summary: Lists a feeder's devices, removed ones included.
+      parameters:
+        - name: homeId
+          in: query
+          description: Selects the devices of this home.
+          schema: {type: string}
+        - name: offset
+          in: query
+          description: The number of matches to skip.
+          schema: {type: integer}
+        - name: limit
+          in: query
+          description: The most devices to return. The default is all.
+          schema: {type: integer}
       responses:
         "200":
           description: Success.
@@ -342,6 +359,16 @@ paths:
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Parameters"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/caller:
+    get:
+      operationId: getCaller
+      summary: Returns the name, role and scope of the request's token.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/TokenScope"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
@@ -558,8 +585,9 @@ components:
         devices: {type: array, items: {$ref: "#/components/schemas/NewDevice"}}
     FeederDevices:
       type: object
-      required: [devices]
+      required: [matchCount, devices]
       properties:
+        matchCount: {type: integer}
         devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     HomeDevices:
       type: object
@@ -668,10 +696,21 @@ components:
         change: {$ref: "#/components/schemas/ChangeStatus"}
     MarketPage:
       type: object
-      required: [matchCount, unavailableShardIds, markets]
+      required: [matchCount, markets, unavailableShardIds, unavailableMatchCount, unavailableMarkets]
       properties:
         matchCount: {type: integer}
-        unavailableShardIds: {type: array, items: {type: integer}, description: "Their markets are missing."}
+        unavailableShardIds: {type: array, items: {type: integer}, description: "The shards that did not answer."}
+        unavailableMatchCount: {type: integer, description: "How many of their markets may match."}
+        unavailableMarkets:
+          description: Those markets. In paging they follow all the others.
+          type: array
+          items:
+            type: object
+            required: [marketId, kind]
+            properties:
+              marketId: {type: string}
+              parentId: {type: string}
+              kind: {$ref: "#/components/schemas/NodeKind"}
         markets: {type: array, items: {$ref: "#/components/schemas/Market"}}
     MarketDetail:
       type: object

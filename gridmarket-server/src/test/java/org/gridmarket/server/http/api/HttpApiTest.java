@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
@@ -32,6 +33,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.Explanation;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Json;
 import org.gridmarket.server.http.Router;
 import org.gridmarket.server.launcher.InProcessCluster;
@@ -364,9 +366,30 @@ class HttpApiTest {
         JsonNode page = api.get("/v1/markets?parentId=gsp&offset=1&limit=1");
         assertThat(page.get("matchCount").asInt()).isEqualTo(2);
         assertThat(page.findValuesAsText("marketId")).containsExactly("south");
+        assertThat(api.get("/v1/markets?pathTo=south-1").findValuesAsText("marketId"))
+                .containsExactly("gsp", "south", "south-1");
+        assertThat(api.get("/v1/markets?state=root").findValuesAsText("marketId"))
+                .containsExactly("gsp");
+        JsonNode devicePage = api.get("/v1/markets/north-1/devices?homeId=home-1&offset=1&limit=1");
+        assertThat(devicePage.get("matchCount").asInt()).isEqualTo(2);
+        assertThat(devicePage.findValuesAsText("deviceId")).containsExactly("battery-1");
         assertThat(api.get("/v1/markets?sort=loading").findValues("peakLoadingPercent"))
                 .map(JsonNode::decimalValue)
                 .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"markets", "cluster"})
+    void checksTokenBeforeAnsweringFromCache(String name) throws InterruptedException {
+        String path = "/v1/" + name;
+        ApiCaller reader = createTokenCaller("{'name': 'reader-of-" + name + "', 'role': 'read_only'}");
+        ApiCaller aggregator = createTokenCaller(
+                "{'name': 'aggregator-of-" + name + "', 'role': 'aggregator', 'deviceIdPrefixes': ['ev']}");
+        waitUntil(() -> aggregator.getStatus("/v1/caller") == 200);
+        assertThat(reader.get("/v1/caller").get("role").asText()).isEqualTo("read_only");
+        reader.get(path);
+        aggregator.call(403, "GET", path, "");
+        api.withToken("unknown").call(401, "GET", path, "");
     }
 
     @Test
@@ -391,7 +414,7 @@ class HttpApiTest {
     @Test
     void descriptionListsExactlyTheRoutes() {
         Router router = new Router();
-        HttpApi.addRoutes(router, null, null);
+        HttpApi.addRoutes(router, new Gateway(router, null, Map::of), null);
         assertThat(api.description().operationsByRoute.keySet())
                 .containsExactlyInAnyOrderElementsOf(router.listRoutes());
     }
@@ -433,9 +456,13 @@ class HttpApiTest {
         cluster.killNode("node-3");
         waitUntil(() -> api.getStatus("/readyz") == 503);
         api.get("/healthz");
-        assertThat(api.get("/v1/cluster").get("healthy").asBoolean()).isFalse();
+        waitUntil(() -> !api.get("/v1/cluster").get("healthy").asBoolean());
         assertThat(api.getText("/metrics", "text/plain")).containsPattern("gridmarket_shard_ready\\{.*} 0");
-        assertThat(api.get("/v1/markets").get("unavailableShardIds")).isNotEmpty();
+        waitUntil(() -> api.get("/v1/markets").get("unavailableShardIds").size() == 3);
+        assertThat(api.get("/v1/markets?parentId=gsp&offset=1")
+                        .get("unavailableMarkets")
+                        .findValuesAsText("marketId"))
+                .containsExactly("south");
     }
 
     private static ApiCaller createCaller(ClusterFile.Node node) {

@@ -1,0 +1,78 @@
+// Unavailable shards, cut-off markets and pending changes of limit.
+
+import { searchMarkets } from "./api.js";
+import { createMarketLink, createNote } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatNumber, formatPower } from "./format.js";
+
+const MAX_ALERTS_PER_KIND = 4;
+const MAX_LISTED_IDS = 5;
+
+export async function loadAlerts() {
+  const [cutOff, pending] = await Promise.all(
+    ["cut_off", "pending"].map((state) => searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND })),
+  );
+  const alerts = [
+    cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
+    ...cutOff.markets.map(createCutOffAlert),
+    createOverflowNote(cutOff, "cut off"),
+    ...pending.markets.map(createPendingAlert),
+    createOverflowNote(pending, "pending"),
+  ];
+  return alerts.some(Boolean) ? alerts : [createAlert("normal", "No market is cut off, and no derating is pending.")];
+}
+
+/** @param {Market} market */
+export function createMarketAlerts(market) {
+  return [market.cutOff && createCutOffAlert(market), market.change.status === "pending" && createPendingAlert(market)];
+}
+
+/**
+ * @param {string} colorClass
+ * @param {Child[]} children
+ */
+export function createAlert(colorClass, ...children) {
+  return createElement("div", { class: `alert ${colorClass}` }, ...children);
+}
+
+/** @param {MarketPage} page */
+function createShardAlert({ unavailableShardIds, unavailableMatchCount }) {
+  return createAlert(
+    "critical",
+    `No answer from shard ${formatIds(unavailableShardIds)}. Markets without data: ${formatNumber(unavailableMatchCount)}.`,
+  );
+}
+
+/** @param {Market} market */
+function createCutOffAlert({ marketId, boundaryAgeMillis }) {
+  return createAlert(
+    "high",
+    createMarketLink(marketId),
+    ` is cut off: no signal from its parent for ${formatNumber(boundaryAgeMillis / 1000)} s.`,
+  );
+}
+
+/** @param {Market} market */
+function createPendingAlert({ marketId, change }) {
+  return createAlert(
+    "warning",
+    createMarketLink(marketId),
+    " has a pending change of capacity.",
+    change.excessKw > 0 && ` Excess: ${formatPower(change.excessKw)}.`,
+    change.unreachableChildIds.length > 0 && ` Unreachable: ${formatIds(change.unreachableChildIds)}.`,
+  );
+}
+
+/**
+ * @param {MarketPage} page
+ * @param {string} state
+ */
+function createOverflowNote({ matchCount, markets }, state) {
+  return matchCount > markets.length && createNote(`${formatNumber(matchCount - markets.length)} more ${state}`);
+}
+
+/** @param {(string | number)[]} ids */
+function formatIds(ids) {
+  const suffix = ids.length > MAX_LISTED_IDS ? ` and ${ids.length - MAX_LISTED_IDS} more` : "";
+  return ids.slice(0, MAX_LISTED_IDS).join(", ") + suffix;
+}

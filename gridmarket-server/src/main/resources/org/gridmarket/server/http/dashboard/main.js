@@ -1,0 +1,106 @@
+// Signs in, and connects each panel to its data.
+
+import { loadAlerts } from "./alerts.js";
+import { deleteToken, describeError, getJson, hasStatus, hasToken, searchMarkets, storeToken } from "./api.js";
+import { initializeDemo } from "./demo.js";
+import { getElement, getInput } from "./dom.js";
+import { loadHome } from "./home.js";
+import { initializeLimitDialog } from "./limit-dialog.js";
+import { loadMarket, loadMembers } from "./market.js";
+import { loadClock, loadCluster, loadCongestion, loadSupplyPoints, loadTotals } from "./overview.js";
+import { startPolling } from "./polling.js";
+import { extractToken, formatLink, readRoute } from "./route.js";
+import { initializeSearch, listAllMarkets, loadTree } from "./tree.js";
+
+/** @param {string} token */
+function signIn(token) {
+  storeToken(token);
+  location.reload();
+}
+
+function signOut() {
+  deleteToken();
+  location.reload();
+}
+
+/** @param {string} errorMessage */
+function showSignIn(errorMessage) {
+  getElement("sign-in").hidden = false;
+  getElement("sign-in-error").textContent = errorMessage;
+  getElement("sign-in").addEventListener("submit", () => signIn(getInput("token").value));
+  getInput("token").focus();
+}
+
+async function showDashboard() {
+  /** @type {Caller} */
+  const caller = await getJson("/v1/caller");
+  if (caller.role === "aggregator") {
+    deleteToken();
+    throw new Error(`token '${caller.name}' is limited to its own devices`);
+  }
+  await Promise.all([initializeDemo(), selectOnlyRoot()]);
+  getElement("dashboard").hidden = false;
+  getElement("caller").textContent = caller.role === "operator" ? caller.name : `${caller.name} (read-only)`;
+  getElement("sign-out").addEventListener("click", signOut);
+  addEventListener("unauthenticated", signOutIfRevoked);
+  initializeSearch();
+  initializeLimitDialog();
+  startPolling("clock", loadClock);
+  startPolling("totals", loadTotals);
+  startPolling("alerts", loadAlerts);
+  startPolling("congestion", loadCongestion);
+  startPolling("cluster", loadCluster);
+  addEventListener("hashchange", () => showRoute(caller));
+  showRoute(caller);
+}
+
+/** Another node may reject a token that is too new for it, so only this node's answer ends the session. */
+function signOutIfRevoked() {
+  getJson("/v1/caller").catch((error) => hasStatus(error, 401) && signOut());
+}
+
+/** Opens a network with one supply point at that market, and not at a list with one entry. */
+async function selectOnlyRoot() {
+  const roots = listAllMarkets(await searchMarkets({ state: "root", limit: 2 }));
+  if (roots.length === 1 && !readRoute().market) {
+    history.replaceState(null, "", formatLink({ market: roots[0].marketId }));
+  }
+}
+
+/** @param {Caller} caller */
+function showRoute(caller) {
+  const route = readRoute();
+  const subject = JSON.stringify([route.market, route.home]);
+  if (getElement("market").dataset.subject !== subject) {
+    // The previous market's figures and limit button must not stay while a slow shard answers.
+    getElement("market").dataset.subject = subject;
+    getElement("market").replaceChildren();
+    getElement("members").replaceChildren();
+  }
+  document.title = `${route.home || route.market || "Network"} · gridmarket`;
+  getInput("search").value = route.search;
+  startPolling("tree", () => loadTree(route));
+  startPolling("market", () => {
+    if (!route.market) {
+      return loadSupplyPoints(route);
+    }
+    return route.home ? loadHome(route) : loadMarket(route, caller);
+  });
+  startPolling("members", async () => (route.market && !route.home ? loadMembers(route) : []));
+}
+
+const initialToken = extractToken();
+if (initialToken) {
+  storeToken(initialToken);
+}
+addEventListener("hashchange", () => {
+  const token = extractToken();
+  if (token) {
+    signIn(token);
+  }
+});
+if (hasToken()) {
+  showDashboard().catch((error) => showSignIn(`Cannot sign in: ${describeError(error)}`));
+} else {
+  showSignIn("");
+}

@@ -1,0 +1,120 @@
+// The fields of the HTTP API's responses that the dashboard reads. openapi.yaml describes them.
+
+type Direction = "import" | "export";
+type ServiceLevel = "gold" | "silver" | "bronze";
+type Child = Node | string | false | undefined;
+
+interface Caller {
+  name: string;
+  role: "operator" | "read_only" | "aggregator";
+}
+interface MarketIdentity {
+  marketId: string;
+  parentId?: string;
+  kind: "gsp" | "substation" | "feeder";
+}
+
+interface Market extends MarketIdentity {
+  quoting: boolean;
+  cutOff: boolean;
+  boundaryAgeMillis: number;
+  deviceCount: number;
+  liveOrderCount: number;
+  queuedOrderCount: number;
+  flowKw: number;
+  importLimitKw: number;
+  exportLimitKw: number;
+  pricePerMwh: number;
+  peakLoadingPercent: number;
+  change: { status: "pending" | "effective"; excessKw: number; unreachableChildIds: string[] };
+}
+
+interface MarketPage {
+  matchCount: number;
+  markets: Market[];
+  unavailableShardIds: number[];
+  unavailableMatchCount: number;
+  unavailableMarkets: MarketIdentity[];
+}
+
+/** The prices are absent until the slot opens. */
+interface PricedSlot {
+  start: string;
+  pricePerMwh?: number;
+  energyPricePerMwh?: number;
+  importRentPerMwh?: number;
+  exportRentPerMwh?: number;
+}
+
+interface Flow {
+  limitKw: number;
+  allowanceKw: number;
+  positionKw: number;
+  queuedKw: number;
+  curveKw: number[];
+}
+
+interface MarketSlot extends PricedSlot {
+  baseLoadKw: number;
+  importFlow: Flow;
+  exportFlow: Flow;
+}
+
+interface MarketDetail extends Market {
+  marginKw: number;
+  shortfallPercent: Record<ServiceLevel, number>;
+  money: { chargedGbp: number; paidToDevicesGbp: number; paidToSupplyGbp: number; congestionRentGbp: number };
+  slots: MarketSlot[];
+}
+
+interface Device {
+  deviceId: string;
+  homeId: string;
+  feederId: string;
+  kind: string;
+  maxImportKw: number;
+  maxExportKw: number;
+}
+
+interface DevicePage {
+  matchCount: number;
+  devices: Device[];
+}
+
+interface DeviceDetail extends Device {
+  removed: boolean;
+  orders: Order[];
+}
+
+interface Order {
+  orderId: string;
+  status: string;
+  side: "buy" | "sell";
+  energyKwh: number;
+  filledKwh: number;
+  deadline: string;
+  maxPowerKw: number;
+  serviceLevel: ServiceLevel;
+  limitPricePerMwh?: number;
+  schedule: { amountGbp: number }[];
+}
+
+interface ExplainedSlot extends PricedSlot {
+  bookedKw: number;
+  constraint: string;
+  bindingMarketId?: string;
+}
+
+interface Explanation {
+  order: Order;
+  queuedAheadCount: number;
+  homeShortfallPercent: number;
+  levelShortfallPercent: number;
+  slots: ExplainedSlot[];
+}
+
+interface Cluster {
+  healthy: boolean;
+  nodes: { nodeId: string; reachable: boolean }[];
+  shards: { shardId: number; leaderNodeId?: string; marketCount: number; problems: string[] }[];
+}
