@@ -11,6 +11,7 @@ import org.gridmarket.cli.cluster.ClusterAction;
 import org.gridmarket.cli.cluster.TerminationSignal;
 import org.gridmarket.cli.demo.DemoDirectory;
 import org.gridmarket.cli.demo.DemoScenario;
+import org.gridmarket.cli.demo.DemoServer;
 import org.gridmarket.cli.demo.FigureTable;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Option;
         description = "Runs three nodes and a fleet through a winter evening, and audits them at the end or on Ctrl-C.")
 final class DemoCommand extends ClusterAction {
     private static final int CLOCK_SPEED = 60;
+    private static final Duration NODE_OUTAGE = Duration.ofSeconds(20);
     private static final long ROW_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** The load is light, and on a machine with two cores the optimizing compilers of three nodes would dominate it. */
@@ -54,7 +56,7 @@ final class DemoCommand extends ClusterAction {
     @Option(
             names = "--base-port",
             paramLabel = "P",
-            description = "The first of nine ports (default: 7400, or others if those are in use).")
+            description = "The first of ten ports (default: 7400, or others if those are in use).")
     private @Nullable Integer basePort;
 
     private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -73,8 +75,7 @@ final class DemoCommand extends ClusterAction {
         output.println("Starting three nodes in " + dataDirectory + "...");
         List<String> fleetViolations;
         try (LocalCluster cluster = startCluster(scenario)) {
-            printInstructions(output, cluster.getClusterFile());
-            fleetViolations = runFleet(output, cluster.getClusterFile(), scenario);
+            fleetViolations = runFleet(output, cluster, scenario);
             output.printf("%nStopping the nodes and auditing their logs...%n");
         }
         fleetViolations.forEach(example -> output.println("The fleet saw a violation: " + example));
@@ -101,13 +102,16 @@ final class DemoCommand extends ClusterAction {
     }
 
     /** Returns the violations that the fleet found in the events it received. */
-    private List<String> runFleet(PrintWriter output, ClusterFile cluster, DemoScenario scenario)
-            throws InterruptedException {
+    private List<String> runFleet(PrintWriter output, LocalCluster cluster, DemoScenario scenario)
+            throws IOException, InterruptedException {
         LiveFleetOptions options = LiveFleetOptions.DEFAULTS.withDeviceFilter(
                 device -> !device.id().equals(DemoScenario.IDLE_DEVICE_ID));
         FigureTable table = new FigureTable(output);
-        try (GridClient client = GridClient.create(cluster);
-                LiveFleet fleet = LiveFleet.start(cluster, scenario, options)) {
+        ClusterFile clusterFile = cluster.getClusterFile();
+        try (GridClient client = GridClient.create(clusterFile);
+                LiveFleet fleet = LiveFleet.start(clusterFile, scenario, options);
+                DemoServer server = new DemoServer(cluster, client, fleet, NODE_OUTAGE)) {
+            printInstructions(output, clusterFile, server.getSignInUrl());
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationSeconds);
             while (endNanos - System.nanoTime() > 0
                     && !stopRequest.await(
@@ -121,11 +125,11 @@ final class DemoCommand extends ClusterAction {
         }
     }
 
-    private static void printInstructions(PrintWriter output, ClusterFile cluster) {
+    private static void printInstructions(PrintWriter output, ClusterFile cluster, String dashboardUrl) {
         output.printf(
                 """
 
-                Dashboard: %1$s/#token=%2$s
+                Dashboard: %5$s
 
                 The vehicle %3$s is yours. To buy 30 kWh by 07:00, silver:
                   curl %1$s/v1/devices/%3$s/commands \\
@@ -138,6 +142,7 @@ final class DemoCommand extends ClusterAction {
                 cluster.nodes().get(0).httpUrl(),
                 cluster.operatorToken(),
                 DemoScenario.IDLE_DEVICE_ID,
-                DemoScenario.NEXT_MORNING);
+                DemoScenario.NEXT_MORNING,
+                dashboardUrl);
     }
 }

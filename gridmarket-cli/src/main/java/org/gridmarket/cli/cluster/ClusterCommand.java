@@ -16,6 +16,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.launcher.ClusterDirectory;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.ClusterSpecification;
@@ -239,7 +240,9 @@ public final class ClusterCommand {
             output.println(quotingCount + " of " + markets.size() + " markets quote on "
                     + cluster.nodes().size() + " nodes at market time " + marketTime
                     + (quotingCount < markets.size() ? "; the others have no supply for an open slot." : "."));
-            output.println("Dashboard and HTTP API: " + cluster.nodes().get(0).httpUrl());
+            String httpUrl = cluster.nodes().get(0).httpUrl();
+            output.println("HTTP API:  " + httpUrl);
+            output.println("Dashboard: " + Dashboard.formatSignInUrl(httpUrl, cluster.operatorToken()));
         }
     }
 }

@@ -11,7 +11,7 @@ import org.gridmarket.protocol.control.Member;
 
 /** Tests whether ports on the loopback interface are free, by listening on them for a moment. */
 public final class LoopbackPorts {
-    static final String HOST = "127.0.0.1";
+    public static final String HOST = "127.0.0.1";
 
     /** Operating systems take the ports of outgoing connections from above this range. */
     private static final int MIN_BASE_PORT = 10_000;

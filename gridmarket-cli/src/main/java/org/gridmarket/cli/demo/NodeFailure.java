@@ -1,0 +1,63 @@
+package org.gridmarket.cli.demo;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.server.http.HttpException;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Kills one node at a time, each in turn, and restarts it after an outage. */
+final class NodeFailure implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeFailure.class);
+
+    private final LocalCluster cluster;
+    private final List<ClusterFile.Node> nodes;
+    private final Duration outage;
+    private @Nullable Thread failureThread;
+    private int failureCount;
+
+    NodeFailure(LocalCluster cluster, Duration outage) {
+        this.cluster = cluster;
+        this.outage = outage;
+        nodes = cluster.getClusterFile().nodes();
+    }
+
+    /** Starts a failure and describes it. It refuses while the last node recovers, since two are a majority. */
+    synchronized String startFailure() {
+        if (failureThread != null && failureThread.isAlive()) {
+            throw new HttpException(
+                    HttpResponseStatus.CONFLICT, "conflict", "The last failed node has not recovered yet.");
+        }
+        String nodeId = nodes.get(failureCount++ % nodes.size()).id();
+        failureThread = new Thread(() -> killAndRestart(nodeId), "node-failure");
+        failureThread.start();
+        return "Killed " + nodeId + ". It restarts after " + outage.toSeconds() + " s.";
+    }
+
+    private void killAndRestart(String nodeId) {
+        try {
+            cluster.killNode(nodeId);
+            Thread.sleep(outage.toMillis());
+            cluster.startNode(nodeId);
+            cluster.awaitHealthy();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        } catch (IOException exception) {
+            LOGGER.error("Cannot kill and restart {}", nodeId, exception);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (failureThread != null) {
+            failureThread.interrupt();
+            Uninterruptibles.joinUninterruptibly(failureThread);
+        }
+    }
+}

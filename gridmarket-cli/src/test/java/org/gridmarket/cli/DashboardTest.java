@@ -1,0 +1,249 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gridmarket.cli.demo.DemoServer;
+import org.gridmarket.client.CommandRequest;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.http.dashboard.Dashboard;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.simulation.fleet.LiveFleet;
+import org.gridmarket.simulation.fleet.LiveFleetOptions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** Uses the dashboard in Chromium, on a cluster of two cells. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DashboardTest {
+    private static final Scenario SCENARIO =
+            Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network"));
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    @AutoClose
+    private static Browser browser;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @AutoClose
+    private static GridClient client;
+
+    @TempDir
+    private static Path directory;
+
+    /** Runs for each test, so that each one is reported as skipped without Chromium. */
+    @BeforeEach
+    void startBrowserAndClusterOnce() throws Exception {
+        if (browser == null) {
+            startBrowserAndCluster();
+        }
+        browser.openUrl("about:blank");
+        browser.drainConsole();
+    }
+
+    private static void startBrowserAndCluster() throws Exception {
+        browser = Browser.startOrSkipTest();
+        cluster =
+                InProcessCluster.start(directory, 6, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 1));
+        client = GridClient.create(cluster.getClusterFile());
+    }
+
+    @Test
+    void drillsDownToOrderExplanationWithoutErrorOrTokenInUrl() {
+        placeOrder("ev-2", "cheap", 100);
+        openAsOperator();
+        browser.waitForText("#market", "gsp Supply point", "limit 400 kW", "£136.00", "Fairness");
+        browser.waitForText("#cluster", "Healthy: 6 of 6 nodes");
+        browser.clickElement("#tree a[href='#market=south']");
+        browser.clickElement("#tree a[href='#market=south-1']");
+        browser.waitForText("#market", "south-1 Feeder", "Queued orders 1 of 1 live");
+        browser.clickElement("#market .column[href*='T18%3A00'] rect");
+        browser.waitForText("#market", "requested for Tue 15 Jan 18:00", "Limit 100 kW");
+        browser.clickElement("#members a[href*='home-2']");
+        browser.waitForText("#market", "Buy 7 kWh by Tue 15 Jan 19:00", "Queued", "The order's limit price");
+
+        assertThat(browser.drainConsole()).isEmpty();
+        Object urls = browser.driver()
+                .executeScript(
+                        "return [location.href, ...performance.getEntriesByType('resource').map(entry => entry.name)]");
+        assertThat((List<?>) urls)
+                .hasSizeGreaterThan(20)
+                .allSatisfy(url -> assertThat((String) url)
+                        .startsWith(getNodeUrl())
+                        .doesNotContain(cluster.getClusterFile().operatorToken()));
+    }
+
+    @Test
+    void operatorSetsLimitThatCurtailsOrder() {
+        placeOrder("ev-1", "firm", OrderTerms.NO_LIMIT_PRICE);
+        openAsOperator();
+        browser.enterText("#search", "NORTH-");
+        browser.clickElement("#tree a[href='#market=north-1']");
+        browser.waitForText("#market", "north-1", "Peak loading 7%");
+        browser.clickElement("#set-limit");
+        browser.enterText("#limit-import", "1e20", Keys.ENTER);
+        browser.waitForText("#limit-error", "The limit is not set: importLimitKw '1e20' is invalid");
+        browser.enterText("#limit-import", "3.5", Keys.ENTER);
+        browser.waitForText("#market", "limit 3.5 kW", "Queued orders 1 of 1 live");
+        browser.waitForText("#congestion a:first-child", "north-1");
+        MarketOverview feeder = client.getQueries().getMarket("north-1").join().overview();
+        assertThat(List.of(feeder.importLimitWatts(), feeder.exportLimitWatts()))
+                .containsExactly(3500L, 100_000L);
+    }
+
+    @Test
+    void markupInIdsStaysText() {
+        String markup = "<img src=x onerror=alert(1)> a/b?c#d&e+%";
+        Device device = new Device("device " + markup, markup, "south-1", DeviceKind.EV, 7000, 0);
+        client.getOperations()
+                .apply(new Operation.EnrolDevices("south-1", List.of(device)))
+                .join();
+        openAsOperator();
+        browser.enterText("#search", markup, Keys.ENTER);
+        browser.waitForText("#market", markup + " Home", device.id(), "No live order");
+        assertThat(browser.driver()
+                        .executeScript(
+                                "try { document.body.innerHTML = '<b></b>' } catch (error) { return error.message }"))
+                .asString()
+                .contains("TrustedHTML");
+    }
+
+    @Test
+    void readOnlyTokenSignsInWithoutControlsUntilRevoked() {
+        TokenScope scope = TokenScope.newBuilder()
+                .setName("wall")
+                .setRole(TokenScope.Role.READ_ONLY)
+                .build();
+        String token = client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .join()
+                .getSecret();
+        browser.openUrl(Dashboard.formatSignInUrl(getNodeUrl(), "wrong"));
+        browser.waitForText("#sign-in-error", "unknown or revoked");
+        browser.enterText("#token", token, Keys.ENTER);
+        browser.waitForText("#dashboard", "wall (read-only)", "Import by slot");
+        assertThat(browser.listTexts("button")).containsExactly("Sign out");
+
+        client.callAnyNode(
+                        ControlGrpc.getRevokeTokenMethod(),
+                        RevokeTokenRequest.newBuilder().setName("wall").build())
+                .join();
+        browser.waitForText("#sign-in", "Sign in to gridmarket");
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void onlyDemoHasTriggers() throws Exception {
+        LiveFleetOptions options =
+                LiveFleetOptions.DEFAULTS.withDeviceFilter(device -> device.kind() == DeviceKind.BATTERY);
+        try (LiveFleet fleet = LiveFleet.start(cluster.getClusterFile(), SCENARIO, options);
+                DemoServer server = new DemoServer(cluster, client, fleet, Duration.ofMinutes(10))) {
+            assertThat(postWithoutToken(getNodeUrl(), "/demo/herd")).isEqualTo(404);
+            assertThat(postWithoutToken(server.getSignInUrl(), "/demo/herd")).isEqualTo(401);
+            browser.openUrl(server.getSignInUrl());
+
+            browser.clickElement("button[value=herd]");
+            Browser.retryUntilPassing(() -> assertThat(
+                            client.getQueries().getDevice("battery-1").join().orders())
+                    .anyMatch(order ->
+                            order.terms().side() == Side.BUY && !order.terms().hasLimitPrice()));
+            browser.clickElement("button[value=wind-drop]");
+            browser.clickElement("#market .column[href*='T20%3A00'] rect");
+            browser.waitForText("#market", "Allowance 40 kW");
+
+            browser.clickElement("button[value=node-failure]");
+            browser.waitForText("#cluster", "node-1 down", "5 of 6 nodes");
+            browser.clickElement("button[value=node-failure]");
+            browser.waitForText("#demo-status", "has not recovered");
+        } finally {
+            cluster.startNode("node-1");
+            cluster.awaitHealthy();
+        }
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 2)
+    void showsReachableMarketsWhileShardsAreDown() throws IOException {
+        RoutingTable table = client.getQueries().getRoutingTable().join();
+        Map<Boolean, List<String>> marketIdsByFailure = table.markets().values().stream()
+                .collect(Collectors.partitioningBy(
+                        market -> table.shards()
+                                .get(market.shardId())
+                                .replicaNodeIds()
+                                .contains("node-6"),
+                        Collectors.mapping(RoutingTable.Market::id, Collectors.toList())));
+        assertThat(marketIdsByFailure.values()).noneMatch(List::isEmpty);
+        cluster.killNode("node-5");
+        cluster.killNode("node-6");
+
+        openAsOperator();
+        browser.waitForText(
+                "#alerts",
+                "Markets without data: " + marketIdsByFailure.get(true).size());
+        browser.waitForText("#cluster", "Degraded: 4 of 6 nodes");
+        String reachableId = marketIdsByFailure.get(false).get(0);
+        browser.clickElement("#congestion a[href='#market=" + reachableId + "']");
+        browser.waitForText("#market", reachableId, "Import by slot");
+        browser.enterText("#search", marketIdsByFailure.get(true).get(0));
+        browser.waitForText("#tree", marketIdsByFailure.get(true).get(0), "no data");
+    }
+
+    private static String getNodeUrl() {
+        return cluster.getClusterFile().nodes().get(1).httpUrl();
+    }
+
+    private static void openAsOperator() {
+        browser.openUrl(
+                Dashboard.formatSignInUrl(getNodeUrl(), cluster.getClusterFile().operatorToken()));
+    }
+
+    private static void placeOrder(String deviceId, String orderId, int limitPrice) {
+        long startMillis = SCENARIO.getStartMillis() + HOUR_MILLIS;
+        OrderTerms terms = new OrderTerms(
+                Side.BUY, 7000, startMillis, startMillis + HOUR_MILLIS, 7000, ServiceLevel.GOLD, limitPrice);
+        assertThat(client.submitNext(CommandRequest.place(deviceId, orderId, terms))
+                        .join())
+                .isInstanceOf(CommandResult.Decided.class);
+    }
+
+    private static int postWithoutToken(String baseUrl, String path) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl).resolve(path))
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
+        return HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+    }
+}
