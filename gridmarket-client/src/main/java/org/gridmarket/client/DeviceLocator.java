@@ -27,24 +27,24 @@ final class DeviceLocator {
     private record Lookup(
             List<String> deviceIds, CompletableFuture<Void> sendSignal, CompletableFuture<Answer> result) {}
 
-    private record Answer(Map<String, LocatedDevice> devicesById, Set<String> forbiddenIds, Set<String> movingIds) {
+    private record Answer(Map<String, LocatedDevice> devicesById, Set<String> forbiddenIds, boolean hasMovingMarkets) {
         static Answer decode(LocateDevicesResponse response) {
             return new Answer(
                     response.getDevicesList().stream()
                             .collect(Collectors.toMap(LocatedDevice::getDeviceId, device -> device)),
                     Set.copyOf(response.getForbiddenDeviceIdsList()),
-                    Set.copyOf(response.getMovingDeviceIdsList()));
+                    response.getHasMovingMarkets());
         }
 
         void completeIfListed(String deviceId, CompletableFuture<LocatedDevice> located) {
             if (devicesById.containsKey(deviceId)) {
                 located.complete(devicesById.get(deviceId));
-            } else if (movingIds.contains(deviceId)) {
-                located.completeExceptionally(
-                        new MarketMovedException("the feeder of device '" + deviceId + "' is moving to another shard"));
+
             } else if (forbiddenIds.contains(deviceId)) {
                 located.completeExceptionally(new ClientException(
                         ClientException.Kind.PERMISSION_DENIED, "the token does not cover device '" + deviceId + "'"));
+            } else if (hasMovingMarkets) {
+                throw new MarketMovedException("device '" + deviceId + "' may be on a feeder that is moving");
             }
         }
     }

@@ -114,16 +114,15 @@ public final class Queries {
 
     /** Returns the size of {@link #listDevices} for each feeder where it is not 0. Every shard scans its devices. */
     public CompletableFuture<SortedMap<String, Integer>> countDevices() {
-        return getRoutingTable()
-                .thenCompose(table -> Futures.gather(
-                        table.shards().keySet(),
+        return listFromAllShards(
                         shardId -> callShard(
-                                shardId, QueryServiceGrpc.getCountDevicesMethod(), Queries::createShardRequest)))
-                .thenApply(responses -> {
+                                        shardId, QueryServiceGrpc.getCountDevicesMethod(), Queries::createShardRequest)
+                                .thenApply(response -> List.copyOf(
+                                        response.getDeviceCountsByFeederIdMap().entrySet())),
+                        Map.Entry::getKey)
+                .thenApply(entries -> {
                     SortedMap<String, Integer> deviceCounts = new TreeMap<>();
-                    responses
-                            .values()
-                            .forEach(response -> deviceCounts.putAll(response.getDeviceCountsByFeederIdMap()));
+                    entries.forEach(entry -> deviceCounts.put(entry.getKey(), entry.getValue()));
                     return deviceCounts;
                 });
     }

@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
             ClusterCommand.Start.class,
             ClusterCommand.Stop.class,
             ClusterCommand.Status.class,
+            MoveCommands.Move.class,
+            MoveCommands.Rebalance.class,
             ClusterCommand.Init.class,
             ClusterCommand.Load.class
         })

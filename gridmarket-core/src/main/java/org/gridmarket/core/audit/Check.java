@@ -9,7 +9,8 @@ public enum Check {
     SCHEDULE("each schedule change is consistent and not in the past"),
     MONEY("every account equals its recomputed postings"),
     REPLICA_LOGS("the replicas' logs and state hashes agree"),
-    HISTORY("each stored history equals the replayed events");
+    HISTORY("each stored history equals the replayed events"),
+    MOVES("a moved market has one owner and keeps its events");
 
     private final String promise;
 

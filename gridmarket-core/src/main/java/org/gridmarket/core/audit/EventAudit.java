@@ -1,8 +1,13 @@
 package org.gridmarket.core.audit;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
@@ -18,6 +23,7 @@ public final class EventAudit {
 
     private final Violations violations;
     private final Map<String, Sequences> sequencesByDeviceId = new HashMap<>();
+    private final Map<String, Sequences> copiesByDeviceId = new HashMap<>();
     private long eventCount;
     private long decisionCount;
     private int maxQuoteAgeMillis;
@@ -25,6 +31,23 @@ public final class EventAudit {
     private static final class Sequences {
         long lastEvent;
         long lastCommand;
+        long feederHash;
+        long digest;
+
+        void advance(DeviceEvent event) {
+            if (lastEvent == 0) {
+                feederHash = Hashing.hashText(event.getFeederId());
+                digest = Hashing.hashText(event.getDeviceId());
+            }
+            Command command = event.getCommand();
+            lastEvent = event.getSequence();
+            lastCommand = command == null ? lastCommand : command.sequence();
+            digest = Hashing.combine(Hashing.combine(digest, lastEvent), lastCommand);
+            digest = Hashing.combine(Hashing.combine(digest, event.getTimeMillis()), event.getFilledWh());
+            for (int index = 0; index < event.getChangeCount(); index++) {
+                digest = Hashing.combine(digest, event.getChangeAmount(index));
+            }
+        }
     }
 
     public EventAudit(Violations violations) {
@@ -37,11 +60,43 @@ public final class EventAudit {
         if (event.getSequence() != sequences.lastEvent + 1) {
             report(Check.EVENT_SEQUENCE, event, "follows event " + sequences.lastEvent);
         }
-        sequences.lastEvent = event.getSequence();
         checkDecision(event, sequences);
+        sequences.advance(event);
         for (int index = 0; index < event.getChangeCount(); index++) {
             checkChange(event, index);
         }
+    }
+
+    /** Receives a copy of an event from another shard. A device's first event discards its earlier copies. */
+    public void acceptCopy(DeviceEvent event) {
+        if (event.getSequence() == 1) {
+            copiesByDeviceId.remove(event.getDeviceId());
+        }
+        copiesByDeviceId
+                .computeIfAbsent(event.getDeviceId(), id -> new Sequences())
+                .advance(event);
+    }
+
+    /** Continues the devices of {@code feederIds}, which have moved here, from their copied events. */
+    public void adoptCopies(List<String> feederIds) {
+        Predicate<Sequences> filter = createFeederFilter(feederIds);
+        sequencesByDeviceId.values().removeIf(filter);
+        copiesByDeviceId.values().removeIf(filter.negate());
+        sequencesByDeviceId.putAll(copiesByDeviceId);
+        copiesByDeviceId.clear();
+    }
+
+    /** Returns a hash of the sequences, times, energies and amounts of all events of {@code feederIds}. */
+    public long computeDigest(List<String> feederIds) {
+        return sequencesByDeviceId.values().stream()
+                .filter(createFeederFilter(feederIds))
+                .mapToLong(sequences -> sequences.digest)
+                .sum();
+    }
+
+    private static Predicate<Sequences> createFeederFilter(List<String> feederIds) {
+        LongSet hashes = LongOpenHashSet.toSet(feederIds.stream().mapToLong(Hashing::hashText));
+        return sequences -> hashes.contains(sequences.feederHash);
     }
 
     public long getEventCount() {
@@ -76,7 +131,6 @@ public final class EventAudit {
                     event,
                     "decides command " + command.sequence() + " after command " + sequences.lastCommand);
         }
-        sequences.lastCommand = command.sequence();
     }
 
     private void checkChange(DeviceEvent event, int index) {

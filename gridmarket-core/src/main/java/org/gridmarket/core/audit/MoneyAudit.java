@@ -46,11 +46,17 @@ public final class MoneyAudit {
         if (operation instanceof Operation.Configure configure) {
             slotMillis = configure.parameters().getSlotMillis();
         } else if (operation instanceof Operation.AddMarket market) {
-            List<Long2ObjectMap<Accounts>> path = new ArrayList<>();
-            market.ancestorIds().forEach(id -> path.add(getLedger(id)));
-            path.add(getLedger(market.marketId()));
-            pathsByNodeId.put(market.marketId(), path);
+            List<String> pathIds = new ArrayList<>(market.ancestorIds());
+            pathIds.add(market.marketId());
+            addPath(pathIds);
         }
+    }
+
+    /** Receives the ids from the root to a market that will post. */
+    public void addPath(List<String> pathIds) {
+        pathsByNodeId.put(
+                pathIds.get(pathIds.size() - 1),
+                pathIds.stream().map(this::getLedger).toList());
     }
 
     /** Receives the totals of the postings that were made before the audit starts. */

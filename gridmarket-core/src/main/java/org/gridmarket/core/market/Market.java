@@ -66,6 +66,10 @@ final class Market {
         return node;
     }
 
+    List<String> getAncestorIds() {
+        return ancestorIds;
+    }
+
     Boundary getBoundary() {
         return boundary;
     }

@@ -156,24 +156,12 @@ public final class MarketShard {
         markets.remove(market);
     }
 
-    /** Adds a market from {@link #encodeMarket}, as the destination of a handoff. It voids this shard's quotes. */
-    public void importMarket(byte[] encodedMarket) {
-        Codec reader = Codec.createReader(ByteBuffer.wrap(encodedMarket));
-        ShardClock sourceClock = new ShardClock();
-        sourceClock.transfer(reader);
-        markets.add(Market.read(reader, context));
-        context.clock.advancePast(sourceClock);
-        wakeAllMarkets();
-    }
-
-    /** Replaces a device's last history position, after a handoff has copied its events. */
-    public void setLastPosition(String deviceId, long position) {
-        int location = deviceIndex.find(deviceId);
-        if (location == DeviceIndex.ABSENT) {
-            throw new InvalidInputException("device '" + deviceId + "' is not on this shard");
-        }
-        deviceIndex.getMarket(location).prepareForChange();
-        deviceIndex.getFeeder(location).getDevices().setLastPosition(DeviceIndex.getRow(location), position);
+    /**
+     * Decodes markets from {@link #encodeMarket}, as the destination of a handoff, and changes nothing. It throws {@link
+     * InvalidInputException} if this shard cannot take them.
+     */
+    public MarketImport prepareImport(List<byte[]> encodedMarkets) {
+        return new MarketImport(context, markets, encodedMarkets);
     }
 
     /**

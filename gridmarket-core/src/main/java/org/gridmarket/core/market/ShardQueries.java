@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,6 +42,10 @@ public final class ShardQueries {
         return (int) Arrays.stream(markets.listParentsFirst())
                 .filter(Market::isRecovering)
                 .count();
+    }
+
+    public long getQuoteVersion() {
+        return context.clock.getQuoteVersion();
     }
 
     public MarketParameters getParameters() {
@@ -127,6 +132,30 @@ public final class ShardQueries {
         totals.forEach((startMillis, nodes) ->
                 nodes.forEach((nodeId, money) -> rows.add(new SettlementRow(startMillis, nodeId, money))));
         return rows;
+    }
+
+    /** As {@link #listSettlement}, for the ledger of one market of this shard. Only a feeder has one. */
+    public List<SettlementRow> listLedgerRows(String marketId, long fromMillis, long toMillis) {
+        List<SettlementRow> rows = new ArrayList<>();
+        if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
+            feeder.getQueries().forEachSettlementRow(fromMillis, toMillis, rows::add);
+        }
+        return rows;
+    }
+
+    /** Returns the ids from the root to the parent of a market of this shard. */
+    public List<String> listAncestorIds(String marketId) {
+        return List.copyOf(markets.get(marketId).getAncestorIds());
+    }
+
+    /** Returns statistics of the number of events that each device of a market has had. */
+    public LongSummaryStatistics summarizeEventCounts(String marketId) {
+        if (!(markets.get(marketId).getAllocator() instanceof Feeder feeder)) {
+            return new LongSummaryStatistics();
+        }
+        return IntStream.range(0, feeder.getDevices().getDeviceCount())
+                .mapToLong(feeder.getDevices()::getLastEventSequence)
+                .summaryStatistics();
     }
 
     private void forEachFeeder(Consumer<Feeder> action) {

@@ -11,4 +11,8 @@ public record Money(long charged, long paidToDevices, long paidToSupply, long re
                 paidToSupply + other.paidToSupply,
                 rent + other.rent);
     }
+
+    public Money negate() {
+        return new Money(-charged, -paidToDevices, -paidToSupply, -rent);
+    }
 }

@@ -8,5 +8,7 @@ public enum ChannelType {
     /** For the application: messages between the state machines of different groups. */
     SHARD,
     /** For the application: cluster management. */
-    CONTROL
+    CONTROL,
+    /** For the application: the transfer of state from one group to another. */
+    HANDOFF
 }

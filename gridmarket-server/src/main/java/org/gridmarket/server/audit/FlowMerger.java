@@ -18,7 +18,7 @@ import org.gridmarket.core.network.BaseLoad;
 /**
  * Merges the shards' entries into one order, and checks the limits after each.
  *
- * <p>The order is causal: an entry follows those that produced its messages. Market time only orders the rest. Every
+ * <p>The order is causal: an entry follows those that produced its messages, and a market arrives after it has left. Market time only orders the rest. Every
  * prefix is therefore a state that the cluster could have been in, whatever the skew between the shards' clocks.
  */
 final class FlowMerger {
@@ -27,6 +27,7 @@ final class FlowMerger {
 
     private final Violations violations;
     private final FlowAudit flows;
+    private final MoveAudit moves;
     private final Map<Integer, Input> inputsByShardId = new HashMap<>();
     private final TreeSet<Input> inputsByTime =
             new TreeSet<>(Comparator.<Input>comparingLong(input -> input.nextStep.marketMillis)
@@ -66,6 +67,7 @@ final class FlowMerger {
     FlowMerger(List<Integer> shardIds, Violations violations) {
         this.violations = violations;
         this.flows = new FlowAudit(violations);
+        this.moves = new MoveAudit(violations);
         shardIds.forEach(shardId -> inputsByShardId.put(shardId, new Input(shardId)));
     }
 
@@ -87,6 +89,7 @@ final class FlowMerger {
             flows.closeSlots(inputsByTime.first().nextStep.marketMillis);
             Input input = removeNextInput();
             FlowStep step = input.nextStep;
+            step.applyTo(moves, input.shardId);
             step.applyTo(flows, fromMillis);
             latestMillis = Math.max(latestMillis, step.marketMillis);
             for (String marketId : step.effectiveMarketIds) {
@@ -110,6 +113,9 @@ final class FlowMerger {
     }
 
     private boolean areSourcesMerged(Input input) {
+        if (!input.nextStep.arrivingMoveIds.stream().allMatch(moves::isInTransit)) {
+            return false;
+        }
         return input.nextStep.sourceIndexesByShardId.entrySet().stream().allMatch(source -> {
             Input sourceInput = inputsByShardId.get(source.getKey());
             return sourceInput != null && sourceInput.mergedIndex >= source.getValue();
@@ -121,7 +127,7 @@ final class FlowMerger {
         violations.add(
                 Check.REPLICA_LOGS,
                 "entry " + input.nextStep.index + " of shard " + input.shardId
-                        + " holds messages from an entry that is in no log; their source entries by shard are "
+                        + " holds messages or markets from an entry that is in no log; its sources by shard are "
                         + input.nextStep.sourceIndexesByShardId);
         return input;
     }

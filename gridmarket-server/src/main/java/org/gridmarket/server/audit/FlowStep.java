@@ -16,6 +16,11 @@ final class FlowStep {
 
     final List<Operation> operations = new ArrayList<>();
     final List<String> effectiveMarketIds = new ArrayList<>();
+    final List<MoveAudit.Step> moves = new ArrayList<>();
+
+    /** The moves that arrive in this step from another shard, whose departures must be merged first. */
+    final List<Long> arrivingMoveIds = new ArrayList<>();
+
     long index;
     long marketMillis;
     private final List<String> feederIds = new ArrayList<>();
@@ -57,5 +62,14 @@ final class FlowStep {
                         changes.getLong(3 * change + 2));
             }
         }
+    }
+
+    void applyTo(MoveAudit audit, int shardId) {
+        for (Operation operation : operations) {
+            if (operation instanceof Operation.AddMarket market) {
+                audit.acceptCreation(shardId, market.marketId());
+            }
+        }
+        moves.forEach(move -> audit.acceptStep(shardId, move));
     }
 }

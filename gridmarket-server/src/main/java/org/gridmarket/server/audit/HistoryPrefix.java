@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.server.history.History;
 import org.gridmarket.server.history.HistoryReader;
 import org.gridmarket.server.history.SettlementHistory;
@@ -39,6 +40,8 @@ final class HistoryPrefix {
             int length = reader.getPayloadLength();
             switch (reader.getKind()) {
                 case EVENT -> observer.onEvent(DecodedEvent.decode(bytes, offset, length));
+                case COPIED_EVENT -> observer.onCopiedEvent(bytes, offset, length);
+                case MOVE -> observer.onMove(MoveRecord.parser().parseFrom(bytes, offset, length));
                 case SETTLEMENT -> SettlementHistory.readRows(reader).forEach(observer::onSettled);
                 case OPERATION ->
                     observer.onOperation(OperationCodec.decode(

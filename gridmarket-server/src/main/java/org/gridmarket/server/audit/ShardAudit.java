@@ -17,7 +17,10 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.replication.LogComparison;
 import org.gridmarket.server.shard.EntryOutcome;
@@ -40,7 +43,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
     private FlowStep step = new FlowStep();
     private long entryCount;
-    private long tickCount;
+    private long quoteVersion;
     private long expectedDecisionCount;
 
     ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput) {
@@ -79,16 +82,19 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onStart(long index, ShardView view) throws IOException {
         flowInput.setLogStartMillis(view.queries().getMarketMillis());
-        HistoryPrefix.read(shard, view.historyPosition(), new PrefixObserver());
+        // An arrival in the prefix waits for entries of its source, which may hold messages from before the retained
+        // log.
+        finishStep(index, 0);
+        HistoryPrefix.read(shard, view.historyPosition(), new PrefixObserver(index));
         expectedDecisionCount = events.getDecisionCount();
         view.listOpenSettlement(0, Long.MAX_VALUE).forEach(money::addOpeningBalance);
-        tickCount = view.tickCount();
+        quoteVersion = view.queries().getQuoteVersion();
         finishStep(index, 0);
     }
 
     @Override
     public void onStamp(long term, LogEntry entry) {
-        stamps.acceptEntry(term, entry, tickCount);
+        stamps.acceptEntry(term, entry, quoteVersion);
     }
 
     @Override
@@ -123,6 +129,26 @@ final class ShardAudit implements StoredShard.Visitor {
     }
 
     @Override
+    public void onCopiedEvent(byte[] bytes, int offset, int length) {
+        events.acceptCopy(DecodedEvent.decode(bytes, offset, length));
+    }
+
+    @Override
+    public void onMove(MoveRecord record) {
+        MarketMove move = record.getMove();
+        if (move.getSourceShardId() != shard.shardId()) {
+            events.adoptCopies(move.getMarketIdsList());
+            step.arrivingMoveIds.add(move.getId());
+        }
+        if (move.getDestinationShardId() == shard.shardId()) {
+            stamps.acceptImport(record.getQuoteVersion());
+            record.getPathsList().forEach(path -> money.addPath(path.getMarketIdsList()));
+            changedMarketIds.addAll(move.getMarketIdsList());
+        }
+        step.moves.add(new MoveAudit.Step(move, events.computeDigest(move.getMarketIdsList())));
+    }
+
+    @Override
     public void onSettled(SettlementRow row) {
         money.accept(row);
     }
@@ -140,7 +166,7 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onEntry(long index, LogEntry entry, EntryOutcome outcome, ShardView view) throws IOException {
         entryCount++;
-        tickCount = view.tickCount();
+        quoteVersion = view.queries().getQuoteVersion();
         for (HistoryComparison history : histories) {
             history.compare(outcome.records());
         }
@@ -185,9 +211,26 @@ final class ShardAudit implements StoredShard.Visitor {
 
     /** Takes the network, the sequences and the schedules from before the retained log. */
     private final class PrefixObserver implements ShardObserver {
+        private final long index;
+
+        PrefixObserver(long index) {
+            this.index = index;
+        }
+
         @Override
         public void onOperation(Operation operation) {
             ShardAudit.this.onOperation(operation);
+        }
+
+        @Override
+        public void onCopiedEvent(byte[] bytes, int offset, int length) {
+            ShardAudit.this.onCopiedEvent(bytes, offset, length);
+        }
+
+        @Override
+        public void onMove(MoveRecord record) {
+            ShardAudit.this.onMove(record);
+            finishStep(index, 0);
         }
 
         @Override
@@ -195,7 +238,7 @@ final class ShardAudit implements StoredShard.Visitor {
             events.accept(event);
             step.addChanges(event);
             if (step.getChangeCount() >= MAX_CHANGES_PER_PREFIX_STEP) {
-                finishStep(0, 0);
+                finishStep(index, 0);
             }
         }
     }

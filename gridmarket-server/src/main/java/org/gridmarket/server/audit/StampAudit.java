@@ -16,12 +16,15 @@ final class StampAudit {
     private final NavigableMap<Long, Long> issueMillisByVersion = new TreeMap<>();
     private long term;
 
+    /** The version that the current entry issues, or 0. */
+    private long tickVersion;
+
     StampAudit(Violations violations) {
         this.violations = violations;
     }
 
-    /** Receives an entry before it is applied. The nth tick of a shard issues quote version n. */
-    void acceptEntry(long entryTerm, LogEntry entry, long earlierTickCount) {
+    /** Receives an entry before it is applied. A tick issues the version after {@code lastVersion}. */
+    void acceptEntry(long entryTerm, LogEntry entry, long lastVersion) {
         long nowMillis = entry.getMonotonicMillis();
         if (entryTerm != term) {
             term = entryTerm;
@@ -30,8 +33,19 @@ final class StampAudit {
         issueMillisByVersion
                 .values()
                 .removeIf(issueMillis -> nowMillis - issueMillis > EventAudit.MAX_QUOTE_AGE_MILLIS);
+        tickVersion = entry.getTick() ? lastVersion + 1 : 0;
         if (entry.getTick()) {
-            issueMillisByVersion.put(earlierTickCount + 1, nowMillis);
+            issueMillisByVersion.put(tickVersion, nowMillis);
+        }
+    }
+
+    /** Receives an import, which precedes the entry's tick. It voids all quotes, and versions continue above the source's. */
+    void acceptImport(long sourceVersion) {
+        Long tickMillis = issueMillisByVersion.get(tickVersion);
+        issueMillisByVersion.clear();
+        if (tickMillis != null) {
+            tickVersion = Math.max(tickVersion, sourceVersion + 1);
+            issueMillisByVersion.put(tickVersion, tickMillis);
         }
     }
 

@@ -81,7 +81,7 @@ public final class ControlPlane implements AutoCloseable {
         return cache.getView();
     }
 
-    ControlProposer createProposer() {
+    public ControlProposer createProposer() {
         return new ControlProposer(cache, peers);
     }
 

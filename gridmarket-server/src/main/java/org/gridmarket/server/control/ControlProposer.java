@@ -9,7 +9,7 @@ import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.server.placement.CellLayout;
 
 /** Reads and changes the control state from any node, through the control shard's leader. Its methods block. */
-final class ControlProposer {
+public final class ControlProposer {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PROPAGATION_WAIT = Duration.ofSeconds(2);
     private static final long RETRY_DELAY_MILLIS = 100;
@@ -23,7 +23,7 @@ final class ControlProposer {
     }
 
     /** Returns a view that contains every change committed before the call. */
-    ControlView readLatestView() throws InterruptedException {
+    public ControlView readLatestView() throws InterruptedException {
         return commitChange(ControlChanges.NONE);
     }
 
@@ -31,7 +31,7 @@ final class ControlProposer {
      * Commits what {@code planner} returns until it returns {@link ControlChanges#NONE}, so a change that loses the
      * compare-and-set is planned again. It then waits for the reachable nodes to have that version.
      */
-    ControlView updateState(Function<ControlView, ControlChange> planner) throws InterruptedException {
+    public ControlView updateState(Function<ControlView, ControlChange> planner) throws InterruptedException {
         ControlView view = readLatestView();
         for (ControlChange change = planner.apply(view);
                 !change.equals(ControlChanges.NONE);

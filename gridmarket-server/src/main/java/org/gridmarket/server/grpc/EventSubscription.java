@@ -9,6 +9,7 @@ import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.server.history.HistoryReader;
 import org.gridmarket.server.history.RecordKind;
 
@@ -44,7 +45,7 @@ final class EventSubscription {
         position = newPosition;
     }
 
-    /** Returns the matching events among the records that start before {@code limitPosition}, and moves past them. */
+    /** Returns the matching events among the records that start before {@code limitPosition}, and moves past them. The batch ends early at a move of markets. */
     EventBatch readEvents(HistoryReader reader, long limitPosition) throws IOException {
         if (!positionVerified && position < limitPosition) {
             if (!reader.isRecordPosition(position)) {
@@ -57,6 +58,16 @@ final class EventSubscription {
         long nextPosition = position;
         while (nextPosition < limitPosition) {
             reader.seek(nextPosition);
+            if (reader.getKind() == RecordKind.MOVE) {
+                MoveRecord record = MoveRecord.parser()
+                        .parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+                position = reader.getNextPosition();
+                return events.finish()
+                        .setMove(record.getMove())
+                        .setMovePosition(nextPosition)
+                        .setWatermark(position)
+                        .build();
+            }
             if (reader.getKind() == RecordKind.EVENT
                     && matches(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())) {
                 events.add(nextPosition, reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());

@@ -1,10 +1,12 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.server.shard.ShardHost;
 import org.gridmarket.server.shard.ShardLeader;
 
@@ -52,8 +54,12 @@ final class QueryRunner {
     }
 
     private static <T> T runQuery(Query<T> query, Caller caller, ShardLeader leader) {
+        HandoffProgress progressBefore = leader.getState().getHandoffProgress();
         try {
             return query.run(caller, leader);
+        } catch (StatusRuntimeException exception) {
+            throw MovingMarkets.maskNotFound(
+                    exception, progressBefore, leader.getState().getHandoffProgress());
         } catch (IOException exception) {
             throw Statuses.handleHistoryFailure(leader, exception);
         }

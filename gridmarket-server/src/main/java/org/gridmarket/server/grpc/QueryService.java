@@ -53,7 +53,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             caller.requireAllDevices();
             ListMarketsResponse.Builder response = ListMarketsResponse.newBuilder();
-            query(leader, ShardQueries::listMarkets)
+            MovingMarkets.queryAllMarkets(leader, ShardQueries::listMarkets)
                     .forEach(market -> response.addMarkets(MarketViewCodec.encode(market)));
             return response.build();
         });
@@ -97,10 +97,11 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             DeviceScope scope = caller.getScope();
             CountDevicesResponse.Builder response = CountDevicesResponse.newBuilder();
-            for (String marketId : query(leader, ShardQueries::listMarketIds)) {
-                long deviceCount = query(leader, queries -> queries.listDevices(marketId)).stream()
-                        .filter(device -> scope.contains(device.id()))
-                        .count();
+            for (String marketId : MovingMarkets.queryAllMarkets(leader, ShardQueries::listMarketIds)) {
+                long deviceCount =
+                        MovingMarkets.queryAllMarkets(leader, queries -> queries.listDevices(marketId)).stream()
+                                .filter(device -> scope.contains(device.id()))
+                                .count();
                 if (deviceCount > 0) {
                     response.putDeviceCountsByFeederId(marketId, (int) deviceCount);
                 }
@@ -133,7 +134,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     public void listHomeDevices(ListHomeDevicesRequest request, StreamObserver<ListHomeDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             ListHomeDevicesResponse.Builder response = ListHomeDevicesResponse.newBuilder();
-            query(leader, queries -> queries.listHomeDevices(request.getHomeId())).stream()
+            MovingMarkets.queryAllMarkets(leader, queries -> queries.listHomeDevices(request.getHomeId())).stream()
                     .filter(detail -> caller.canReadDevice(detail.device().id()))
                     .forEach(detail -> response.addDevices(DeviceViewCodec.encode(detail)));
             return response.build();

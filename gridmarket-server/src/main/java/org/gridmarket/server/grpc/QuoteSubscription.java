@@ -33,6 +33,7 @@ final class QuoteSubscription {
                             .filter(Objects::nonNull)
                             .toList());
             quotes.forEach(quote -> batch.addUpdates(codec.encode(quote)));
+            batch.setHasAbsentMarket(quotes.size() < marketIds.size());
         }
         return batch.build();
     }

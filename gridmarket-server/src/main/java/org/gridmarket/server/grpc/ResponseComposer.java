@@ -111,7 +111,8 @@ final class ResponseComposer {
             item.setResult(BatchResult.newBuilder()
                     .setBatchId(reply.batchId())
                     .setDecisions(readDecisions(reader, outcome))
-                    .addAllUndecided(listUndecided(outcome)));
+                    .addAllUndecided(listUndecided(outcome))
+                    .setMinRoutingVersion(leader.getState().getMinRoutingVersion()));
         }
         TradeItem builtItem = item.build();
         budgetBytes -= builtItem.getSerializedSize();
@@ -126,7 +127,7 @@ final class ResponseComposer {
         long limitPosition = subscriptionsPaused ? startPosition : Math.min(endPosition, startPosition + budgetBytes);
         EventBatch batch = events.readEvents(reader, limitPosition);
         budgetBytes -= events.getPosition() - startPosition;
-        if (includesEmptyBatch || batch.getPositionDeltasCount() > 0) {
+        if (includesEmptyBatch || batch.getPositionDeltasCount() > 0 || batch.hasMove()) {
             response.addItems(TradeItem.newBuilder().setEvents(batch));
         }
     }

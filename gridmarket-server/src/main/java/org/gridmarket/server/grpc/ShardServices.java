@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.server.shard.ShardHost;
 
@@ -23,10 +25,13 @@ public final class ShardServices {
     /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
     public static List<ServerServiceDefinition> create(ShardHost host) {
         QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT));
-        return List.of(
-                new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT)).bindService(),
-                new QueryService(queries).bindService(),
-                new OperationService(host).bindService());
+        return Stream.of(
+                        new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT))
+                                .bindService(),
+                        new QueryService(queries).bindService(),
+                        new OperationService(host).bindService())
+                .map(service -> ServerInterceptors.intercept(service, MovingMarkets.createInterceptor(host)))
+                .toList();
     }
 
     /** The queue holds at most one task for each admitted stream or query. */

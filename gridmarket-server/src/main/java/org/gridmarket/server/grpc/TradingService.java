@@ -21,6 +21,7 @@ import org.gridmarket.protocol.v1.TradingServiceGrpc;
 import org.gridmarket.server.shard.ShardHost;
 import org.gridmarket.server.shard.ShardLeader;
 import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.server.shard.ShardView;
 
 /** The calls of the order path. */
 final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
@@ -63,7 +64,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             Limits.checkRange("device count", request.getDeviceIdsCount(), 0, WireLimits.MAX_LOCATED_DEVICES);
-            return leader.getState().query(view -> findDevices(request, caller, view.queries()));
+            return leader.getState().query(view -> findDevices(request, caller, view));
         });
     }
 
@@ -89,9 +90,10 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         });
     }
 
-    private static LocateDevicesResponse findDevices(
-            LocateDevicesRequest request, Caller caller, ShardQueries queries) {
-        LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder();
+    private static LocateDevicesResponse findDevices(LocateDevicesRequest request, Caller caller, ShardView view) {
+        ShardQueries queries = view.queries();
+        LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder()
+                .setHasMovingMarkets(view.handoff().isFrozen());
         for (String deviceId : request.getDeviceIdsList()) {
             DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDevice(deviceId) : null;
             if (detail != null) {

@@ -7,5 +7,9 @@ public enum RecordKind {
     /** The settlement rows of one closed slot. It links to the previous settlement record. */
     SETTLEMENT,
     /** An encoded operation, from which an audit learns the network once the log no longer has it. It has no link. */
-    OPERATION
+    OPERATION,
+    /** An event that another shard emitted before its feeder moved here. It links like an event, and is not streamed. */
+    COPIED_EVENT,
+    /** An encoded {@code MoveRecord}: markets left or arrived at this position. It has no link. */
+    MOVE
 }

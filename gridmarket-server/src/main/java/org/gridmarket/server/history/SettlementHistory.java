@@ -17,12 +17,16 @@ import org.gridmarket.protocol.v1.log.SettledSlot;
 public final class SettlementHistory {
     private SettlementHistory() {}
 
-    /** Appends the rows of one slot, summed by node, and returns the record's position. */
-    public static long appendSlot(RecordBuffer records, long previousPosition, List<SettlementRow> rows) {
+    /**
+     * Appends the rows of one slot, summed by node, and returns the record's position.
+     *
+     * @param late whether the chain may already have a record of a later slot
+     */
+    public static long appendSlot(RecordBuffer records, long previousPosition, List<SettlementRow> rows, boolean late) {
         long slotStartMillis = rows.get(0).slotStartMillis();
         Map<String, Money> moneyByNodeId = new TreeMap<>();
         rows.forEach(row -> moneyByNodeId.merge(row.nodeId(), row.money(), Money::plus));
-        SettledSlot.Builder slot = SettledSlot.newBuilder();
+        SettledSlot.Builder slot = SettledSlot.newBuilder().setLate(late);
         moneyByNodeId.forEach((nodeId, money) ->
                 slot.addRows(MarketViewCodec.encode(new SettlementRow(slotStartMillis, nodeId, money))));
         byte[] payload = slot.build().toByteArray();
@@ -45,10 +49,10 @@ public final class SettlementHistory {
                 reader.seek(position);
                 List<SettlementRow> rows = readRows(reader);
                 long slotStartMillis = rows.get(0).slotStartMillis();
-                if (slotStartMillis < fromMillis) {
+                if (slotStartMillis < fromMillis && !parseSlot(reader).getLate()) {
                     break;
                 }
-                if (slotStartMillis < toMillis) {
+                if (slotStartMillis >= fromMillis && slotStartMillis < toMillis) {
                     slots.add(rows);
                     rowCount += rows.size();
                 }
@@ -60,8 +64,12 @@ public final class SettlementHistory {
 
     /** Decodes the settlement record that {@code reader} is at. */
     public static List<SettlementRow> readRows(HistoryReader reader) throws IOException {
-        SettledSlot slot =
-                SettledSlot.parser().parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-        return slot.getRowsList().stream().map(MarketViewCodec::decode).toList();
+        return parseSlot(reader).getRowsList().stream()
+                .map(MarketViewCodec::decode)
+                .toList();
+    }
+
+    private static SettledSlot parseSlot(HistoryReader reader) throws IOException {
+        return SettledSlot.parser().parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
     }
 }

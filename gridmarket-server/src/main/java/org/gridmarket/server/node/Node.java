@@ -38,6 +38,8 @@ import org.gridmarket.server.http.Router;
 import org.gridmarket.server.http.api.HttpApi;
 import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.http.openadr.OpenAdrApi;
+import org.gridmarket.server.rebalancing.MoveSupervisor;
+import org.gridmarket.server.rebalancing.RebalancingService;
 import org.gridmarket.server.security.NodeTls;
 import org.gridmarket.server.security.TokenInterceptor;
 import org.gridmarket.server.shard.ShardHost;
@@ -102,6 +104,7 @@ public final class Node {
         ControlPlane control = addComponent(new ControlPlane(
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
         control.start();
+        addComponent(new MoveSupervisor(cache, control.createProposer(), transport, shards));
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, shards, client);
         startHttpServer(cache, client, shards);
@@ -133,6 +136,8 @@ public final class Node {
         List<ServerServiceDefinition> services = new ArrayList<>(ShardServices.create(shards));
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());
+        services.add(addComponent(new RebalancingService(cache, control.createProposer(), shards))
+                .bindService());
         addComponent(new GrpcServer(
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,

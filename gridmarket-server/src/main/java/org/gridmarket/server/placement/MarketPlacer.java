@@ -21,7 +21,7 @@ import org.gridmarket.protocol.control.MarketDefinition;
  */
 public final class MarketPlacer {
     /** The weight of a market's own slot tables and price rounds, in devices. */
-    private static final int MARKET_WEIGHT = 20;
+    public static final int MARKET_WEIGHT = 20;
 
     /** The load, relative to the mean, that a shard may reach in order to keep a group whole. */
     private static final double MAX_RELATIVE_LOAD = 1.05;

@@ -10,19 +10,23 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.server.handoff.ShardHandoff;
 import org.gridmarket.server.history.RecordBuffer;
 
 /** Decodes, authorizes and executes the commands of a batch. This is the only place where a server decodes them. */
 final class BatchExecutor {
     private final MarketShard markets;
+    private final ShardHandoff handoff;
     private final InputGuard guard;
     private final RecordBuffer records;
     private final ShardObserver observer;
     private final List<UndecidedCommand> rejections = new ArrayList<>();
     private final List<BatchOutcome.Repeat> repeats = new ArrayList<>();
 
-    BatchExecutor(MarketShard markets, InputGuard guard, RecordBuffer records, ShardObserver observer) {
+    BatchExecutor(
+            MarketShard markets, ShardHandoff handoff, InputGuard guard, RecordBuffer records, ShardObserver observer) {
         this.markets = markets;
+        this.handoff = handoff;
         this.guard = guard;
         this.records = records;
         this.observer = observer;
@@ -65,6 +69,8 @@ final class BatchExecutor {
             repeats.add(new BatchOutcome.Repeat(index, command, repeated.lastPosition()));
         } else if (outcome instanceof CommandOutcome.Gap gap) {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
+        } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.isFrozen()) {
+            reject(index, UndecidedCommand.newBuilder().setMoving(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice) {
             reject(index, UndecidedCommand.newBuilder().setUnknownDevice(true));
         }

@@ -14,12 +14,14 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.server.handoff.ShardHandoff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public final class EntryApplier {
     private final OutputCollector output;
     private final InputGuard guard;
     private final MarketShard markets;
+    private final ShardHandoff handoff;
     private final BatchExecutor batchExecutor;
     private long tickCount;
     private long monotonicMillis;
@@ -49,7 +52,8 @@ public final class EntryApplier {
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
-        this.batchExecutor = new BatchExecutor(markets, guard, output.getRecords(), observer);
+        this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
+        this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
         this.tickCount = header.getTickCount();
     }
 
@@ -89,6 +93,7 @@ public final class EntryApplier {
     public ShardView getView() {
         return new ShardView(
                 markets.getQueries(),
+                handoff,
                 monotonicMillis,
                 tickCount,
                 output.getRecords().getEndPosition(),
@@ -101,6 +106,7 @@ public final class EntryApplier {
         return guard.addToSnapshotHeader(output.createSnapshotHeader())
                 .setFormatVersion(FormatVersions.SNAPSHOT)
                 .setTickCount(tickCount)
+                .setHandoff(handoff.captureState())
                 .build();
     }
 
@@ -126,6 +132,7 @@ public final class EntryApplier {
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;
+        handoff.settleEndedSlots();
         output.finishEntry();
         boolean isCheckpoint = isTick && tickCount % TICKS_PER_CHECKPOINT == 0;
         StateHash stateHash = isCheckpoint ? computeStateHash(index) : null;
@@ -140,6 +147,9 @@ public final class EntryApplier {
     }
 
     private ApplyOperationsResponse applyOperations(OperationBatch batch) {
+        if (batch.hasHandoffStep()) {
+            applyHandoffStep(batch.getHandoffStep());
+        }
         ApplyOperationsResponse.Builder result = ApplyOperationsResponse.newBuilder();
         for (ByteString bytes : batch.getOperationsList()) {
             if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
@@ -147,6 +157,11 @@ public final class EntryApplier {
             }
             try {
                 Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
+                if (operation instanceof Operation.OnMarket onMarket && handoff.hasDeparted(onMarket.marketId())) {
+                    return result.setMarketMoved(true)
+                            .setError("market '" + onMarket.marketId() + "' has left this shard")
+                            .build();
+                }
                 markets.apply(operation);
                 output.onOperation(operation, bytes);
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {
@@ -155,6 +170,14 @@ public final class EntryApplier {
             result.setAppliedCount(result.getAppliedCount() + 1);
         }
         return result.build();
+    }
+
+    private void applyHandoffStep(HandoffStep step) {
+        if (guard.admitNext()) {
+            handoff.applyStep(step);
+        } else {
+            handoff.skipStep(step);
+        }
     }
 
     /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */

@@ -15,13 +15,15 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.EventEncoder;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.server.handoff.HandoffOutput;
 import org.gridmarket.server.history.RecordBuffer;
 import org.gridmarket.server.history.RecordKind;
 import org.gridmarket.server.history.SettlementHistory;
 
 /** Holds back the markets' output until their entry is wholly applied, and keeps a running hash of it. */
-final class OutputCollector implements ShardOutput {
+final class OutputCollector implements ShardOutput, HandoffOutput {
     private final ShardObserver observer;
     private final EventEncoder encoder = new EventEncoder();
     private final RecordBuffer records;
@@ -90,12 +92,41 @@ final class OutputCollector implements ShardOutput {
         observer.onPosting(posting);
     }
 
-    void finishEntry() {
+    @Override
+    public long getHistoryPosition() {
+        return records.getEndPosition();
+    }
+
+    @Override
+    public long onCopiedEvent(long previousPosition, byte[] event) {
+        observer.onCopiedEvent(event, 0, event.length);
+        return records.append(RecordKind.COPIED_EVENT, previousPosition, event, event.length);
+    }
+
+    @Override
+    public void onMove(MoveRecord record) {
+        observer.onMove(record);
+        records.append(RecordKind.MOVE, DeviceEvent.NO_POSITION, record.toByteArray(), record.getSerializedSize());
+    }
+
+    @Override
+    public long flushSettlement() {
         settledRowsBySlot.forEach((slotStartMillis, rows) -> {
-            lastSettlementPosition = SettlementHistory.appendSlot(records, lastSettlementPosition, rows);
-            settledBeforeMillis = slotStartMillis + 1;
+            lastSettlementPosition = SettlementHistory.appendSlot(
+                    records, lastSettlementPosition, rows, slotStartMillis < settledBeforeMillis);
+            raiseSettledBeforeMillis(slotStartMillis + 1);
         });
         settledRowsBySlot.clear();
+        return settledBeforeMillis;
+    }
+
+    @Override
+    public void raiseSettledBeforeMillis(long millis) {
+        settledBeforeMillis = Math.max(settledBeforeMillis, millis);
+    }
+
+    void finishEntry() {
+        flushSettlement();
         addToHash(records.getBytes());
     }
 

@@ -13,6 +13,7 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.server.clock.TimeSource;
+import org.gridmarket.server.handoff.ShardHandoff;
 import org.gridmarket.server.shard.CommandQueue.Submission;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -227,7 +228,11 @@ final class Sequencer {
             unloggedHash = null;
         }
         List<OperationRequest> requests = operations.take(getOperationByteLimit());
-        requests.forEach(request -> entry.addOperationBatches(request.batch()));
+        for (OperationRequest request : requests) {
+            entry.addOperationBatches(request.batch());
+            entry.setTick(
+                    entry.getTick() || ShardHandoff.needsTick(request.batch().getHandoffStep()));
+        }
         List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
         submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
         return new Proposal(

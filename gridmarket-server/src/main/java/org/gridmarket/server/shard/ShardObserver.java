@@ -6,6 +6,7 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 
 /** Receives the details of an entry while it is being applied, for replay and audit. */
 public interface ShardObserver {
@@ -18,6 +19,12 @@ public interface ShardObserver {
     default void onCommand(Command command, CommandOutcome outcome) {}
 
     default void onEvent(DeviceEvent event) {}
+
+    /** Receives an encoded event of a feeder that is about to move to this shard. */
+    default void onCopiedEvent(byte[] bytes, int offset, int length) {}
+
+    /** Receives a move, after the markets' last event on the source or before their first on the destination. */
+    default void onMove(MoveRecord record) {}
 
     default void onSettled(SettlementRow row) {}
 

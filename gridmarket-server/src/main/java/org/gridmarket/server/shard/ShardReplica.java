@@ -72,6 +72,11 @@ public final class ShardReplica {
         return leader;
     }
 
+    public long getMinRoutingVersion() {
+        ShardState currentState = state;
+        return currentState == null ? 0 : currentState.getMinRoutingVersion();
+    }
+
     public ShardLoad getLoad() {
         ShardLeader currentLeader = leader;
         ShardState currentState = state;

@@ -3,8 +3,10 @@ package org.gridmarket.server.shard;
 import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.server.handoff.ShardHandoff;
 import org.gridmarket.server.history.DeviceHistory;
 import org.gridmarket.server.history.History;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,22 @@ public final class ShardState {
 
     private final History history;
     private final DeviceHistory deviceHistory;
+    private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
+        this.handoff = applier.getView().handoff();
         this.history = history;
         this.deviceHistory = new DeviceHistory(history);
+    }
+
+    public HandoffProgress getHandoffProgress() {
+        return handoff.getProgress();
+    }
+
+    public long getMinRoutingVersion() {
+        return handoff.getMinRoutingVersion();
     }
 
     public History getHistory() {

@@ -1,8 +1,10 @@
 package org.gridmarket.server.shard;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.server.handoff.ShardHandoff;
 
 /**
  * A shard between two entries.
@@ -14,6 +16,7 @@ import org.gridmarket.core.settlement.SettlementRow;
  */
 public record ShardView(
         ShardQueries queries,
+        ShardHandoff handoff,
         long monotonicMillis,
         long tickCount,
         long historyPosition,
@@ -22,6 +25,9 @@ public record ShardView(
 
     /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
     public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {
-        return queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis);
+        List<SettlementRow> rows =
+                new ArrayList<>(queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis));
+        rows.addAll(handoff.listAdjustments(fromMillis, toMillis));
+        return rows;
     }
 }

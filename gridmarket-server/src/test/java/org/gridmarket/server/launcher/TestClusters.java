@@ -17,10 +17,10 @@ import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.clock.ClockDefinition;
 
 /** The scenario and the calls that the cluster tests share. */
-final class TestClusters {
-    static final Scenario SCENARIO =
+public final class TestClusters {
+    public static final Scenario SCENARIO =
             Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "small-network"));
-    static final ClockDefinition CLOCK = new ClockDefinition(true, SCENARIO.getStartMillis(), 1);
+    public static final ClockDefinition CLOCK = new ClockDefinition(true, SCENARIO.getStartMillis(), 1);
 
     private TestClusters() {}
 
@@ -28,7 +28,7 @@ final class TestClusters {
         return LocalClusterOptions.create(directory).withClock(CLOCK).withMode(LocalClusterOptions.Mode.IN_PROCESS);
     }
 
-    static CommandResult placeOrder(GridClient client, String deviceId, String feederId, String orderId) {
+    public static CommandResult placeOrder(GridClient client, String deviceId, String feederId, String orderId) {
         OrderTerms terms = new OrderTerms(
                 Side.BUY,
                 1000,
@@ -41,7 +41,7 @@ final class TestClusters {
                 .join();
     }
 
-    static void assertDecided(CommandResult result) {
+    public static void assertDecided(CommandResult result) {
         assertThat(result).isInstanceOf(CommandResult.Decided.class);
     }
 

@@ -1,0 +1,72 @@
+package org.gridmarket.core.market;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToLongBiFunction;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.ShardClock;
+
+/** Markets from one other shard that have been decoded and checked. No other input may precede {@link #commit}. */
+public final class MarketImport {
+    private final ShardContext context;
+    private final MarketRegistry registry;
+    private final ShardClock sourceClock = new ShardClock();
+    private final List<Market> markets = new ArrayList<>();
+
+    MarketImport(ShardContext context, MarketRegistry registry, List<byte[]> encodedMarkets) {
+        this.context = context;
+        this.registry = registry;
+        Limits.checkRange(
+                "market count of a shard",
+                (long) registry.listParentsFirst().length + encodedMarkets.size(),
+                1,
+                Limits.MAX_MARKETS_PER_SHARD);
+        for (byte[] encodedMarket : encodedMarkets) {
+            Codec reader = Codec.createReader(ByteBuffer.wrap(encodedMarket));
+            sourceClock.transfer(reader);
+            Market market = Market.read(reader, context);
+            if (registry.find(market.getNode().id()) != null) {
+                throw new InvalidInputException("market '" + market.getNode().id() + "' already exists");
+            }
+            markets.add(market);
+        }
+        forEachDevice((devices, row) -> {
+            if (registry.getDeviceIndex().containsHash(Hashing.hashText(devices.getId(row)))) {
+                throw new InvalidInputException(
+                        "the destination has device id '" + devices.getId(row) + "', or another id with the same hash");
+            }
+        });
+    }
+
+    /** Replaces each device's last history position with a function of its id and its last event sequence. */
+    public void relinkEvents(ToLongBiFunction<String, Long> positionFunction) {
+        forEachDevice((devices, row) -> devices.setLastPosition(
+                row, positionFunction.applyAsLong(devices.getId(row), devices.getLastEventSequence(row))));
+    }
+
+    /** Adds the markets, closes the slots that ended while they were in transit, and voids the shard's quotes. */
+    public void commit() {
+        markets.forEach(registry::add);
+        context.clock.advancePast(sourceClock);
+        for (Market market : registry.listParentsFirst()) {
+            market.prepareForChange();
+        }
+    }
+
+    private void forEachDevice(ObjIntConsumer<DeviceTable> action) {
+        for (Market market : markets) {
+            if (market.getAllocator() instanceof Feeder feeder) {
+                for (int row = 0; row < feeder.getDevices().getDeviceCount(); row++) {
+                    action.accept(feeder.getDevices(), row);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package org.gridmarket.server.rebalancing;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.v1.log.HandoffDelivery;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.server.history.History;
+import org.gridmarket.server.history.HistoryReader;
+import org.gridmarket.server.history.RecordKind;
+
+/** Cuts the moving markets' events, and then their package, into deliveries. */
+final class DeliveryReader {
+    /** Bounds the work that a crash wastes when the markets have few of the shard's events. */
+    private static final long MAX_SCANNED_BYTES = 64L << 20;
+
+    /** A package travels while its markets pause, and costs the destination far less per byte than events do. */
+    private static final int PACKAGE_BYTES_PER_EVENT_BYTE = 8;
+
+    private final History history;
+    private final Set<String> marketIds;
+    private final int maxEventBytes;
+
+    DeliveryReader(History history, List<String> marketIds, int maxEventBytes) {
+        this.history = history;
+        this.marketIds = Set.copyOf(marketIds);
+        this.maxEventBytes = maxEventBytes;
+    }
+
+    /** Returns what follows the {@code destination}'s progress. {@code packageBytes} is empty before the freeze. */
+    HandoffDelivery readDelivery(HandoffProgress destination, long endPosition, ByteString packageBytes)
+            throws IOException {
+        int offset = destination.getPackageLength();
+        HandoffDelivery.Builder delivery = HandoffDelivery.newBuilder()
+                .setFromPosition(destination.getCopiedPosition())
+                .setPackageOffset(offset);
+        addEvents(delivery, Math.min(endPosition, delivery.getFromPosition() + MAX_SCANNED_BYTES));
+        if (delivery.getToPosition() >= endPosition && !packageBytes.isEmpty()) {
+            int endOffset = Math.min(packageBytes.size(), offset + PACKAGE_BYTES_PER_EVENT_BYTE * maxEventBytes);
+            delivery.setPackagePart(packageBytes.substring(offset, endOffset))
+                    .setLast(endOffset == packageBytes.size());
+        }
+        return delivery.build();
+    }
+
+    private void addEvents(HandoffDelivery.Builder delivery, long limitPosition) throws IOException {
+        long position = delivery.getFromPosition();
+        try (HistoryReader reader = HistoryReader.createSequential(history)) {
+            for (int eventBytes = 0;
+                    position < limitPosition && eventBytes < maxEventBytes;
+                    position = reader.getNextPosition()) {
+                reader.seek(position);
+                if (isMovingEvent(reader)) {
+                    delivery.addEvents(ByteString.copyFrom(
+                            reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
+                    eventBytes += reader.getPayloadLength();
+                }
+            }
+        }
+        delivery.setToPosition(position);
+    }
+
+    private boolean isMovingEvent(HistoryReader reader) {
+        return (reader.getKind() == RecordKind.EVENT || reader.getKind() == RecordKind.COPIED_EVENT)
+                && marketIds.contains(EventFields.readFeederId(
+                        reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
+    }
+}

@@ -1,0 +1,171 @@
+package org.gridmarket.server.rebalancing;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.gridmarket.core.Limits;
+
+/**
+ * Plans few moves that bring each shard's load within a tolerance of the mean. A <i>group</i> is a parent with its
+ * feeders, and a <i>part</i> is the markets of a group on one shard.
+ *
+ * <p>Load passes from the heaviest shards to the lightest: first as whole parts, and as single feeders only where no
+ * part fits. Each transfer lowers the sum of the squared loads, so the search ends. Last, a split group is reunited
+ * where that keeps both shards within the tolerance.
+ */
+public final class RebalancePlanner {
+    private final List<Shard> shards = new ArrayList<>();
+    private final Map<String, Shard> shardsByMarketId = new HashMap<>();
+    private final double meanWeight;
+    private final double toleranceWeight;
+
+    private static final class Shard {
+        final int id;
+        final Map<String, List<MarketLoad>> partsByGroupId = new TreeMap<>();
+        double weight;
+        int marketCount;
+
+        Shard(int id) {
+            this.id = id;
+        }
+    }
+
+    private RebalancePlanner(List<MarketLoad> markets, Collection<Integer> shardIds, double tolerance) {
+        meanWeight = MarketLoad.sumWeights(markets) / shardIds.size();
+        toleranceWeight = meanWeight * tolerance;
+        Map<Integer, Shard> shardsById = new TreeMap<>();
+        shardIds.forEach(id -> shardsById.put(id, new Shard(id)));
+        shards.addAll(shardsById.values());
+        markets.forEach(market -> assignMarket(market, Objects.requireNonNull(shardsById.get(market.shardId()))));
+    }
+
+    /** Returns the moves, in which no market appears twice. {@code tolerance} is a share of the mean load. */
+    public static List<PlannedMove> planMoves(
+            List<MarketLoad> markets, Collection<Integer> shardIds, double tolerance) {
+        RebalancePlanner planner = new RebalancePlanner(markets, shardIds, tolerance);
+        while (planner.transferToLightest(planner::transferPart)
+                || planner.transferToLightest(planner::transferFeeders)) {}
+        planner.reuniteGroups();
+        return PlannedMove.createMoves(
+                markets.stream()
+                        .sorted(Comparator.comparing(MarketLoad::groupId))
+                        .toList(),
+                market -> Objects.requireNonNull(planner.shardsByMarketId.get(market.marketId())).id);
+    }
+
+    private boolean transferToLightest(BiPredicate<Shard, Shard> transfer) {
+        shards.sort(Comparator.comparingDouble(shard -> -shard.weight));
+        Shard destination = shards.get(shards.size() - 1);
+        for (Shard source : shards) {
+            boolean isUnbalanced =
+                    source.weight > meanWeight + toleranceWeight || destination.weight < meanWeight - toleranceWeight;
+            if (isUnbalanced && source.weight > meanWeight && transfer.test(source, destination)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Moves the heaviest part that fits. */
+    private boolean transferPart(Shard source, Shard destination) {
+        Optional<List<MarketLoad>> choice = source.partsByGroupId.values().stream()
+                .filter(part -> fitsTolerance(part, source, destination)
+                        && reducesImbalance(MarketLoad.sumWeights(part), source, destination))
+                .max(Comparator.comparingDouble(MarketLoad::sumWeights));
+        choice.ifPresent(part -> assignMarkets(part, destination));
+        return choice.isPresent();
+    }
+
+    /** Splits one part, preferably of a group that the destination has, until either shard reaches the mean. */
+    private boolean transferFeeders(Shard source, Shard destination) {
+        int initialCount = destination.marketCount;
+        List<List<MarketLoad>> parts = source.partsByGroupId.values().stream()
+                .sorted(Comparator.<List<MarketLoad>, Boolean>comparing(part -> destination.partsByGroupId.containsKey(
+                                part.get(0).groupId()))
+                        .thenComparingDouble(MarketLoad::sumWeights)
+                        .reversed())
+                .toList();
+        for (List<MarketLoad> part : parts) {
+            for (MarketLoad feeder : listFeedersByFallingWeight(part)) {
+                boolean isNeeded = source.weight > meanWeight && destination.weight < meanWeight;
+                if (isNeeded
+                        && fitsTolerance(List.of(feeder), source, destination)
+                        && reducesImbalance(feeder.computeWeight(), source, destination)) {
+                    assignMarket(feeder, destination);
+                }
+            }
+            if (destination.marketCount > initialCount) {
+                return true;
+            }
+        }
+        return transferOversizedFeeder(source, destination);
+    }
+
+    /** Separates feeders that are each too heavy for the tolerance. */
+    private boolean transferOversizedFeeder(Shard source, Shard destination) {
+        Optional<MarketLoad> choice = source.partsByGroupId.values().stream()
+                .flatMap(part -> listFeedersByFallingWeight(part).stream())
+                .filter(feeder -> destination.marketCount < Limits.MAX_MARKETS_PER_SHARD
+                        && reducesImbalance(feeder.computeWeight() + toleranceWeight, source, destination))
+                .min(Comparator.comparingDouble(MarketLoad::computeWeight));
+        choice.ifPresent(feeder -> assignMarket(feeder, destination));
+        return choice.isPresent();
+    }
+
+    private void reuniteGroups() {
+        for (Shard source : shards) {
+            for (List<MarketLoad> part : List.copyOf(source.partsByGroupId.values())) {
+                Shard parentShard = shardsByMarketId.getOrDefault(part.get(0).groupId(), source);
+                if (parentShard.id != source.id && fitsTolerance(part, source, parentShard)) {
+                    assignMarkets(part, parentShard);
+                }
+            }
+        }
+    }
+
+    private boolean fitsTolerance(List<MarketLoad> markets, Shard source, Shard destination) {
+        double weight = MarketLoad.sumWeights(markets);
+        return destination.weight + weight <= meanWeight + toleranceWeight
+                && source.weight - weight >= meanWeight - toleranceWeight
+                && destination.marketCount + markets.size() <= Limits.MAX_MARKETS_PER_SHARD;
+    }
+
+    /** The margin of one device keeps rounding errors from passing a market back and forth. */
+    private static boolean reducesImbalance(double weight, Shard source, Shard destination) {
+        return weight + 1 < source.weight - destination.weight;
+    }
+
+    private static List<MarketLoad> listFeedersByFallingWeight(List<MarketLoad> part) {
+        return part.stream()
+                .filter(market -> part.size() == 1 || !market.marketId().equals(market.groupId()))
+                .sorted(Comparator.comparingDouble(MarketLoad::computeWeight).reversed())
+                .toList();
+    }
+
+    private void assignMarkets(List<MarketLoad> markets, Shard destination) {
+        List.copyOf(markets).forEach(market -> assignMarket(market, destination));
+    }
+
+    private void assignMarket(MarketLoad market, Shard destination) {
+        Shard source = shardsByMarketId.put(market.marketId(), destination);
+        if (source != null) {
+            source.weight -= market.computeWeight();
+            source.marketCount--;
+            Objects.requireNonNull(source.partsByGroupId.get(market.groupId())).remove(market);
+            source.partsByGroupId.remove(market.groupId(), List.of());
+        }
+        destination.weight += market.computeWeight();
+        destination.marketCount++;
+        destination
+                .partsByGroupId
+                .computeIfAbsent(market.groupId(), id -> new ArrayList<>())
+                .add(market);
+    }
+}

@@ -1,0 +1,82 @@
+package org.gridmarket.server.shard;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.server.history.History;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's real state, history and snapshots without a log or a thread: each entry commits at once. */
+public final class UnreplicatedShard implements AutoCloseable {
+    private final Path directory;
+    private final ShardObserver observer;
+    private final List<MarketMessage> sentMessages = new ArrayList<>();
+    private ShardState state;
+    private long index;
+
+    public UnreplicatedShard(Path directory, ShardObserver observer) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.observer = observer;
+        state = loadState(null);
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    public EntryOutcome applyEntry(LogEntry.Builder entry) {
+        try {
+            index++;
+            EntryOutcome outcome =
+                    state.apply(index, 1, entry.setMonotonicMillis(index).build());
+            sentMessages.addAll(outcome.messages());
+            return outcome;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    public MessageBatch takeMessages() {
+        MessageBatch.Builder batch = MessageBatch.newBuilder();
+        sentMessages.forEach(message -> batch.addMessagesBuilder()
+                .setSenderId(message.senderId())
+                .setRecipientId(message.recipientId())
+                .setPayload(ByteString.copyFrom(message.payload())));
+        sentMessages.clear();
+        return batch.build();
+    }
+
+    /** Writes a snapshot, discards the state and loads the snapshot. */
+    public void restartFromSnapshot() throws IOException {
+        Queue<byte[]> chunks = new ArrayDeque<>();
+        SnapshotHeader header = state.callLocked(applier -> applier.startSnapshot(
+                chunk -> chunks.add(ByteString.copyFrom(chunk).toByteArray())));
+        state.callLocked(applier -> applier.continueSnapshot(Integer.MAX_VALUE));
+        chunks.add(new byte[0]);
+        SnapshotFile.write(directory, header, chunks::remove);
+        state.close();
+        state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
+    }
+
+    @Override
+    public void close() throws IOException {
+        state.close();
+    }
+
+    private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
+        return new ShardState(
+                EntryApplier.load(snapshot, new SkippedInputs(), observer), new History(directory.resolve("history")));
+    }
+}
