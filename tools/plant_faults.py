@@ -6,6 +6,7 @@ Each bug is a replacement in a scratch copy of one source file, whose classes th
 
 import argparse
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -66,7 +67,11 @@ BUGS = {
         ("LIMITS", "AUDIT"),
     ),
     "quotes-never-expire": PlantedBug(
-        "core.time.ShardClock", r"return index >= 0 &&[^;]*;", "return index >= 0;", "--nodes 3 --kinds pause_leader", ("QUOTES",)
+        "core.time.ShardClock",
+        r"return index >= 0 &&[^;]*;",
+        "return index >= 0;",
+        "--nodes 3 --kinds pause_leader",
+        ("QUOTES",),
     ),
     "one-wall-clock": PlantedBug(
         "server.clock.UtcClock",
@@ -98,7 +103,9 @@ BUGS = {
 def build_patch(bug: PlantedBug, scratch_directory: Path) -> Path:
     """Returns a jar with the patched classes."""
     parts = bug.class_name.split(".")
-    source_file = Path(PROJECT_DIRECTORY, f"gridmarket-{parts[0]}/src/main/java/org/gridmarket", *parts).with_suffix(".java")
+    source_file = Path(PROJECT_DIRECTORY, f"gridmarket-{parts[0]}/src/main/java/org/gridmarket", *parts).with_suffix(
+        ".java"
+    )
     source, replacement_count = re.subn(bug.pattern, bug.replacement, source_file.read_text(encoding="utf-8"))
     if replacement_count == 0:
         sys.exit(f"{source_file} no longer contains /{bug.pattern}/")
@@ -112,7 +119,13 @@ def build_patch(bug: PlantedBug, scratch_directory: Path) -> Path:
 
 
 def run_check(bug: PlantedBug, scratch_directory: Path) -> str:
-    command = ["java", "-cp", f"{build_patch(bug, scratch_directory)}:{PROGRAM_JAR}", "-Xmx1g", "org.gridmarket.cli.Main"]
+    command = [
+        "java",
+        "-cp",
+        f"{build_patch(bug, scratch_directory)}:{PROGRAM_JAR}",
+        "-Xmx1g",
+        "org.gridmarket.cli.Main",
+    ]
     command += ["fault-check", "--faults", "10", "--output-directory", str(scratch_directory / "run")]
     result = subprocess.run(command + bug.check_arguments.split(), capture_output=True, text=True, check=False)
     return result.stdout + result.stderr
@@ -126,11 +139,15 @@ def main() -> int:
     missed_count = 0
     for name in names:
         start_seconds = time.monotonic()
-        with tempfile.TemporaryDirectory() as scratch_directory:
-            output = run_check(BUGS[name], Path(scratch_directory))
+        scratch_directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
+        output = run_check(BUGS[name], scratch_directory)
         violated_promises = re.findall(r"^  FAIL  (\w+):", output, re.MULTILINE)
         if set(violated_promises) & set(BUGS[name].expected_promises):
-            print(f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {', '.join(violated_promises)}", flush=True)
+            shutil.rmtree(scratch_directory)
+            print(
+                f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {', '.join(violated_promises)}",
+                flush=True,
+            )
         else:
             missed_count += 1
             print(f"MISSED  {name}\n{output}", flush=True)

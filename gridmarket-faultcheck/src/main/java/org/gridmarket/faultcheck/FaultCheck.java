@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -169,7 +170,7 @@ public final class FaultCheck {
                 result.get();
             }
         } catch (ExecutionException e) {
-            findings.addViolation(Promise.RECOVERY, "the run did not complete: " + e.getCause());
+            findings.addViolation(Promise.RECOVERY, "the run did not complete: " + Throwables.getRootCause(e));
         } finally {
             thread.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(thread);

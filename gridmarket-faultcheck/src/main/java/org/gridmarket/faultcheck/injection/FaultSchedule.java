@@ -130,17 +130,19 @@ public final class FaultSchedule {
             observer.recorder().removeListener(availability);
             observer.recorder().writeLine("Fault ended: " + fault + " " + target.nodeIds());
             observer.findings().addPass(Promise.RECOVERY);
-            for (NodeProcess node : target.listNodes()) {
-                observer.findings()
-                        .checkThat(Promise.DETERMINISM, !node.hasLoggedDivergence(), () -> "see " + node.getLogFile());
-            }
+
             return new FaultResult(
                     fault,
                     target.nodeIds(),
                     Duration.ofNanos(System.nanoTime() - startNanos),
                     availability.getMaxLatency(observer.listFeederIds(target.nodeIds())));
         } catch (ClusterException e) {
-            throw new IOException(fault + " on " + target.nodeIds() + ": " + e.getMessage(), e);
+            throw new ClusterException(fault + " on " + target.nodeIds() + ": " + e.getMessage());
+        } finally {
+            for (NodeProcess node : target.listNodes()) {
+                observer.findings()
+                        .checkThat(Promise.DETERMINISM, !node.hasLoggedDivergence(), () -> "see " + node.getLogFile());
+            }
         }
     }
 }
