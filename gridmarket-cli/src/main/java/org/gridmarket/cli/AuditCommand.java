@@ -64,7 +64,7 @@ final class AuditCommand implements Callable<Integer> {
                 totals.maxQuoteAgeMillis());
         if (report.checkedFromMillis() > 0) {
             output.printf(
-                    "Older log entries have passed the retention, so some checks start at %s%n",
+                    "Some checks start at %s. Older log entries have expired, follow other rules or precede a recovery.%n",
                     Instant.ofEpochMilli(report.checkedFromMillis()));
         }
         if (totals.skippedInputCount() > 0) {

@@ -48,7 +48,8 @@ final class ReplayCommand implements Runnable {
         }
         if (summary.recomputedFromMillis() > 0) {
             output.printf(
-                    "Some logs start at %s. Earlier rows come from the event history.%n",
+                    "Rows from %s on are recomputed. Earlier rows come from the event history, because their log entries"
+                            + " have expired or follow other rules.%n",
                     Instant.ofEpochMilli(summary.recomputedFromMillis()));
         }
     }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.LogPosition;
@@ -54,7 +55,7 @@ public final class CommittedLog implements Closeable {
         try {
             log.loadReplicas(replicaDirectories);
             log.requireQuorum(replicaDirectories);
-            log.loadBaseSnapshot();
+            log.loadBaseSnapshot(StoredSnapshot::getBaseIndex);
             return log;
         } catch (IOException e) {
             log.close();
@@ -90,10 +91,21 @@ public final class CommittedLog implements Closeable {
         }
     }
 
-    private void loadBaseSnapshot() throws IOException {
+    /** Moves the base snapshot past the entries of every {@link StateMachine#getRulesVersion rules version} but this one. */
+    public void skipToRulesVersion(int rulesVersion) throws IOException {
+        loadBaseSnapshot(snapshot -> snapshot.findReplayBaseIndex(rulesVersion));
+    }
+
+    /** Returns how many restores and forced recoveries the log has had. */
+    public int getRecoveryCount() {
+        return ReplicaDirectories.countRecoveries(
+                replicas.get(0).getLastPosition().term());
+    }
+
+    private void loadBaseSnapshot(ToLongFunction<StoredSnapshot> baseIndex) throws IOException {
         StoredSnapshot latest = replicas.get(0).snapshots().getLatest();
-        if (latest != null && latest.getBaseIndex() > 0) {
-            baseSnapshot = StoredSnapshotSource.openBaseState(latest);
+        if (latest != null && baseIndex.applyAsLong(latest) > (baseSnapshot == null ? 0 : baseSnapshot.getIndex())) {
+            baseSnapshot = StoredSnapshotSource.openBaseState(latest, baseIndex.applyAsLong(latest));
         }
     }
 

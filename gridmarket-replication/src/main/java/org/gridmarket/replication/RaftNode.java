@@ -142,6 +142,10 @@ final class RaftNode<C> {
         return result;
     }
 
+    SnapshotExport exportSnapshot() {
+        return new SnapshotExport(context.storage().snapshots());
+    }
+
     CompletableFuture<Void> takeSnapshot() {
         CompletableFuture<Void> result = new CompletableFuture<>();
         context.workers().execute(() -> node.snapshot(RaftStatuses.toClosure(result)));

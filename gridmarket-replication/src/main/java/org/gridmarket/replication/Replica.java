@@ -134,6 +134,11 @@ final class Replica<C> implements ReplicatedLog<C> {
         return callNode(RaftNode::takeSnapshot);
     }
 
+    @Override
+    public CompletableFuture<SnapshotExport> exportSnapshot() {
+        return callNode(node -> CompletableFuture.completedFuture(node.exportSnapshot()));
+    }
+
     /** Runs {@code operation}, and reports each of its failures as a future that fails with {@link ReplicationException}. */
     private <T> CompletableFuture<T> callNode(Function<RaftNode<C>, CompletableFuture<T>> operation) {
         return CompletableFuture.completedFuture(this)

@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,11 +8,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.SnapshotImporter;
 
 /** Offline operations on the directory of a stopped replica. */
 public final class ReplicaDirectories {
@@ -41,7 +44,7 @@ public final class ReplicaDirectories {
      * replica only, while the others are stopped; when they return, they quarantine their data.
      */
     public static void forceRecovery(Path directory) throws IOException {
-        if (!ReplicaStorage.hasReplica(directory) || isEmpty(directory)) {
+        if (readLastIndex(directory) == 0) {
             throw new IOException(directory + " holds no log to recover from");
         }
         try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
@@ -50,10 +53,50 @@ public final class ReplicaDirectories {
         }
     }
 
-    private static boolean isEmpty(Path directory) throws IOException {
-        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
-            return storage.getLastPosition().equals(LogPosition.EMPTY);
+    /** Returns how many restores and forced recoveries preceded {@code term}. Each may have lost committed entries. */
+    public static int countRecoveries(long term) {
+        return (int) (term >> Integer.SIZE);
+    }
+
+    /** Returns the index of the replica's last entry, or 0 if {@code directory} holds no replica. */
+    public static long readLastIndex(Path directory) throws IOException {
+        if (!hasReplica(directory)) {
+            return 0;
         }
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            return storage.getLastPosition().index();
+        }
+    }
+
+    public static boolean hasReplica(Path directory) {
+        return ReplicaStorage.hasReplica(directory);
+    }
+
+    /** Stores a snapshot in an empty directory, and verifies the checksum of each file. */
+    public static void importSnapshot(Path directory, String nodeId, SnapshotSupplier source) throws IOException {
+        try (DirectoryLock lock = DirectoryLock.acquire(directory);
+                ReplicaStorage storage = ReplicaStorage.open(directory, nodeId, ReplicaStorage.MAX_SEGMENT_BYTES)) {
+            SnapshotImporter importer = new SnapshotImporter(storage.snapshots(), (fileIndex, output) -> {
+                long offsetBytes = 0;
+                for (ByteString chunk = source.readChunk(fileIndex, 0);
+                        !chunk.isEmpty();
+                        chunk = source.readChunk(fileIndex, offsetBytes)) {
+                    chunk.writeTo(output);
+                    offsetBytes += chunk.size();
+                }
+            });
+            importer.importSnapshot(SnapshotManifest.parseFrom(source.getManifest()));
+        }
+    }
+
+    /** Creates the replica of a new group from an imported snapshot. Call it once for each of {@code members}. */
+    public static void restoreReplica(Path backupDirectory, Path directory, String nodeId, Set<String> members)
+            throws IOException {
+        try (ReplicaStorage backup = ReplicaStorage.openReadOnly(backupDirectory);
+                SnapshotExport export = new SnapshotExport(backup.snapshots())) {
+            importSnapshot(directory, nodeId, export);
+        }
+        appendMembership(directory, nodeId, members, RecoveryEpochs::getFirstTermOfNextEpoch);
     }
 
     private static void appendMembership(

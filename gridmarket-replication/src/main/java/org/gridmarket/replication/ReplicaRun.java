@@ -194,6 +194,7 @@ final class ReplicaRun<C> {
                 config.options().electionTimeout(),
                 config.workers(),
                 prepared,
+                config.stateMachine().getRulesVersion(),
                 termination);
         RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
         try {

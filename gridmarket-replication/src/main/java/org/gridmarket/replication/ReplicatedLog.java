@@ -48,6 +48,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Takes a snapshot now, in addition to those that {@link ReplicationOptions} triggers. */
     CompletableFuture<Void> takeSnapshot();
 
+    /** Protects the files of the latest snapshot from deletion until the result is closed. */
+    CompletableFuture<SnapshotExport> exportSnapshot();
+
     /**
      * Operator override: stops waiting for the peers that have not answered the rejoin probe. Acknowledged entries can
      * be lost if this replica's disk is old or empty and the only other copy is on such a peer.

@@ -29,6 +29,11 @@ public interface StateMachine<C> {
      */
     void apply(long index, long term, ByteBuffer data, @Nullable C context) throws IOException;
 
+    /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */
+    default int getRulesVersion() {
+        return 0;
+    }
+
     /** Captures the state after the last applied entry. Must be quick: slow work belongs in the returned task. */
     SnapshotTask captureSnapshot() throws IOException;
 

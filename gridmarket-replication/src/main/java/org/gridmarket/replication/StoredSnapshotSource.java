@@ -12,14 +12,14 @@ record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesF
         return new StoredSnapshotSource(snapshot, snapshot.manifest().getIndex(), false);
     }
 
-    /** Returns the verified state at which the archive starts, for replay. Append-only files are restored by copy. */
-    static SnapshotSource openBaseState(StoredSnapshot snapshot) throws IOException {
+    /** Returns a verified kept or latest state, for replay. Append-only files are restored by copy. */
+    static SnapshotSource openBaseState(StoredSnapshot snapshot, long index) throws IOException {
         for (SnapshotFile file : snapshot.manifest().getFilesList()) {
-            if (file.getSnapshotIndex() == snapshot.getBaseIndex()) {
+            if (file.getSnapshotIndex() == index) {
                 snapshot.verifyFile(file);
             }
         }
-        return new StoredSnapshotSource(snapshot, snapshot.getBaseIndex(), true);
+        return new StoredSnapshotSource(snapshot, index, true);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
@@ -18,6 +19,7 @@ import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Option;
 /** The {@code cluster} commands. */
 @Command(
         name = "cluster",
-        description = "Starts, stops, creates, loads or inspects a cluster.",
+        description = "Creates, runs, inspects and maintains a cluster.",
         subcommands = {
             ClusterCommand.Start.class,
             ClusterCommand.Stop.class,
@@ -39,12 +41,23 @@ import picocli.CommandLine.Option;
             MoveCommands.Move.class,
             MoveCommands.Rebalance.class,
             ClusterCommand.Init.class,
-            ClusterCommand.Load.class
+            ClusterCommand.Load.class,
+            MembershipCommands.AddNodes.class,
+            MembershipCommands.Drain.class,
+            MembershipCommands.RemoveNode.class,
+            MembershipCommands.SetReplacementDelay.class,
+            MembershipCommands.RenewCertificates.class,
+            RecoveryCommands.Pause.class,
+            RecoveryCommands.Resume.class,
+            RecoveryCommands.Backup.class,
+            RecoveryCommands.Restore.class,
+            RecoveryCommands.OverrideGate.class,
+            RecoveryCommands.ForceRecovery.class
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClusterCommand {
-    /** The options that both ways of creating a cluster share. */
-    static final class CreationOptions {
+    /** The ports and TLS setting of a new cluster. */
+    static final class NetworkOptions {
         @Option(
                 names = "--base-port",
                 paramLabel = "P",
@@ -53,9 +66,20 @@ public final class ClusterCommand {
 
         @Option(names = "--tls", description = "Uses TLS on loopback too. Elsewhere it is always on.")
         boolean tls;
+    }
 
-        @Mixin
-        ClockOptions clock;
+    /** The machines of a new cluster, and the directory for their bundles. */
+    static final class HostOptions {
+        @Option(
+                names = "--hosts",
+                required = true,
+                split = ",",
+                paramLabel = "HOST",
+                description = "One name or IP address per node. Each three in a row hold the same shards.")
+        List<String> hosts;
+
+        @Option(names = "--output-directory", required = true, paramLabel = "D", description = "Receives the files.")
+        Path outputDirectory;
     }
 
     /** Names an existing cluster. */
@@ -67,6 +91,10 @@ public final class ClusterCommand {
                 paramLabel = "PATH",
                 description = "The cluster.json file or its directory (default: the variable GRIDMARKET_CLUSTER).")
         private Path path;
+
+        ClusterDirectory getDirectory() {
+            return new ClusterDirectory(Files.isDirectory(path) ? path : path.resolveSibling("."));
+        }
 
         ClusterFile readClusterFile() {
             return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
@@ -101,7 +129,10 @@ public final class ClusterCommand {
         private List<String> jvmOptions = new ArrayList<>();
 
         @Mixin
-        private CreationOptions creation;
+        private NetworkOptions network;
+
+        @Mixin
+        private ClockOptions clock;
 
         @Override
         protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
@@ -118,9 +149,9 @@ public final class ClusterCommand {
                         "directory " + dataDirectory + " has no cluster, so --scenario is required");
             } else {
                 options = options.withNodeCount(nodeCount == null ? options.nodeCount() : nodeCount)
-                        .withBasePort(creation.basePort)
-                        .withClock(creation.clock.createDefinition(scenario))
-                        .withTls(creation.tls);
+                        .withBasePort(network.basePort)
+                        .withClock(clock.createDefinition(scenario))
+                        .withTls(network.tls);
             }
             LocalCluster cluster = LocalCluster.start(options, scenario);
             printReadiness(output, cluster.getClusterFile());
@@ -136,7 +167,7 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "stop", description = "Stops the local nodes and keeps their data.")
+    @Command(name = "stop", description = "Takes final snapshots, stops the local nodes and keeps their data.")
     static final class Stop extends ClusterAction {
         @Option(
                 names = "--data-directory",
@@ -146,8 +177,15 @@ public final class ClusterCommand {
         private Path dataDirectory;
 
         @Override
-        protected boolean execute(PrintWriter output) throws IOException {
-            LocalCluster.open(dataDirectory).close();
+        protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
+            try (LocalCluster cluster = LocalCluster.open(dataDirectory)) {
+                try {
+                    cluster.takeFinalSnapshots();
+                } catch (ClusterException | ClientException exception) {
+                    output.println(
+                            "Stopping without the final snapshots that an upgrade needs: " + exception.getMessage());
+                }
+            }
             output.println("No node in " + dataDirectory + " is running now.");
             return true;
         }
@@ -177,16 +215,8 @@ public final class ClusterCommand {
             name = "init",
             description = "Creates a cluster for several machines: cluster.json, and a bundle for each node.")
     static final class Init extends ClusterAction {
-        @Option(
-                names = "--hosts",
-                required = true,
-                split = ",",
-                paramLabel = "HOST",
-                description = "One name or IP address per node. Each three in a row hold the same shards.")
-        private List<String> hosts;
-
-        @Option(names = "--output-directory", required = true, paramLabel = "D", description = "Receives the files.")
-        private Path outputDirectory;
+        @Mixin
+        private HostOptions target;
 
         @Option(
                 names = "--spare-nodes",
@@ -195,18 +225,17 @@ public final class ClusterCommand {
         private int spareCount;
 
         @Mixin
-        private CreationOptions creation;
+        private NetworkOptions network;
+
+        @Mixin
+        private ClockOptions clock;
 
         @Override
         protected boolean execute(PrintWriter output) throws IOException {
-            ClusterDirectory directory = new ClusterDirectory(outputDirectory);
+            ClusterDirectory directory = new ClusterDirectory(target.outputDirectory);
             directory.createCluster(new ClusterSpecification(
-                    hosts, creation.basePort, spareCount, creation.clock.createDefinition(null), creation.tls));
-            output.println("Copy each bundle to its host, and run 'gridmarket node BUNDLE' there:");
-            for (ClusterFile.Node node :
-                    ClusterFile.read(directory.getClusterFilePath()).nodes()) {
-                output.println("  " + directory.getBundleDirectory(node.id()) + "  " + node.httpUrl());
-            }
+                    target.hosts, network.basePort, spareCount, clock.createDefinition(null), network.tls));
+            printBundles(output, directory);
             output.println("Then run 'gridmarket cluster load --scenario SCENARIO --cluster "
                     + directory.getClusterFilePath() + "'.");
             return true;
@@ -230,6 +259,14 @@ public final class ClusterCommand {
             }
             printReadiness(output, clusterFile);
             return true;
+        }
+    }
+
+    static void printBundles(PrintWriter output, ClusterDirectory directory) {
+        output.println("Copy each bundle to its host, and run 'gridmarket node BUNDLE' there:");
+        for (ClusterFile.Node node :
+                ClusterFile.read(directory.getClusterFilePath()).nodes()) {
+            output.println("  " + directory.getBundleDirectory(node.id()) + "  " + node.httpUrl());
         }
     }
 

@@ -53,6 +53,9 @@ final class StatusTable {
         if (!node.getServing()) {
             return node.getControlVersion() == 0 ? "starting, waits for the control state" : "starting";
         }
+        if (node.getPaused()) {
+            return "paused";
+        }
         if (node.getControlVersion() < controlVersion) {
             return "up, at control version " + node.getControlVersion();
         }

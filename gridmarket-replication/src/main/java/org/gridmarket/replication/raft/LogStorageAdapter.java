@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.SegmentedLog;
+import org.gridmarket.replication.storage.StoredSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link SegmentedLog} to the library. Any I/O error stops the replica. */
@@ -36,7 +37,10 @@ final class LogStorageAdapter implements LogStorage {
 
     @Override
     public long getFirstLogIndex() {
-        return log.getFirstIndex();
+        // A follower cannot apply the entries of other rules, so it must receive a snapshot instead.
+        StoredSnapshot snapshot = context.storage().snapshots().getLatest();
+        long baseIndex = snapshot == null ? 0 : snapshot.findReplayBaseIndex(context.rulesVersion());
+        return Math.max(log.getFirstIndex(), baseIndex + 1);
     }
 
     @Override

@@ -19,6 +19,7 @@ public record ReplicaContext(
         Duration electionTimeout,
         Executor workers,
         ReplicaStorage storage,
+        int rulesVersion,
         CompletableFuture<Throwable> termination) {
     /** An action whose failure stops the replica. */
     @FunctionalInterface

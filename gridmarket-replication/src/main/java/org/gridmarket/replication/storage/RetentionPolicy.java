@@ -5,18 +5,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.replication.proto.KeptSnapshot;
 import org.gridmarket.replication.proto.SnapshotFile;
+import org.gridmarket.replication.proto.SnapshotManifest;
 
 /**
  * Decides which kept snapshots and archive files a new snapshot carries. One snapshot is kept per retention period, so
  * the archive spans between one and two periods.
  */
-public record RetentionPolicy(Duration retention, long nowEpochMillis) {
-    /** Returns the kept snapshots of a new snapshot at {@code index}, given those of its predecessor. */
-    List<KeptSnapshot> selectKeptSnapshots(List<KeptSnapshot> previous, long index) {
-        List<KeptSnapshot> kept = new ArrayList<>(previous);
-        if (kept.isEmpty() || isExpired(kept.get(kept.size() - 1))) {
+public record RetentionPolicy(Duration retention, long nowEpochMillis, int rulesVersion) {
+    /** Returns the kept snapshots of a new snapshot at {@code index}, given its predecessor. */
+    List<KeptSnapshot> selectKeptSnapshots(SnapshotManifest previous, long index) {
+        List<KeptSnapshot> kept = new ArrayList<>(previous.getKeptSnapshotsList());
+        // Replay under new rules starts at the last snapshot of the old ones.
+        boolean startsRules = kept.isEmpty() || kept.get(kept.size() - 1).getRulesVersion() != rulesVersion;
+        if (startsRules || isExpired(kept.get(kept.size() - 1))) {
             kept.add(KeptSnapshot.newBuilder()
-                    .setIndex(kept.isEmpty() ? 0 : index)
+                    .setIndex(startsRules ? previous.getIndex() : index)
+                    .setRulesVersion(rulesVersion)
                     .setCreatedEpochMillis(nowEpochMillis)
                     .build());
         }

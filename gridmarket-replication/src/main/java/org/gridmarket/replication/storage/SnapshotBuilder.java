@@ -35,8 +35,7 @@ public final class SnapshotBuilder {
                         .setIndex(index)
                         .setTerm(position.term())
                         .setMembership(membership)
-                        .addAllKeptSnapshots(
-                                policy.selectKeptSnapshots(previous.manifest().getKeptSnapshotsList(), index))
+                        .addAllKeptSnapshots(policy.selectKeptSnapshots(previous.manifest(), index))
                         .build());
         for (SnapshotFile file : previous.listFiles(
                 SnapshotFile.Kind.APPEND_ONLY, previous.manifest().getIndex())) {

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gridmarket.replication.proto.KeptSnapshot;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
@@ -55,6 +56,18 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
     /** Returns the index of the snapshot after which the archive starts; 0 if it starts at entry 1. */
     public long getBaseIndex() {
         return manifest.getKeptSnapshots(0).getIndex();
+    }
+
+    /** Returns the index of the earliest state here after which every entry has {@code rulesVersion}. */
+    public long findReplayBaseIndex(int rulesVersion) {
+        List<KeptSnapshot> kept = manifest.getKeptSnapshotsList();
+        int keptIndex = kept.size();
+        while (keptIndex > 0 && kept.get(keptIndex - 1).getRulesVersion() == rulesVersion) {
+            keptIndex--;
+        }
+        return keptIndex == kept.size()
+                ? manifest.getIndex()
+                : kept.get(keptIndex).getIndex();
     }
 
     public Path getStateDirectory(long snapshotIndex) {

@@ -10,5 +10,7 @@ public enum ChannelType {
     /** For the application: cluster management. */
     CONTROL,
     /** For the application: the transfer of state from one group to another. */
-    HANDOFF
+    HANDOFF,
+    /** For the application: an operator's requests to one node. */
+    MAINTENANCE
 }

@@ -98,7 +98,7 @@ class SnapshotStoreTest {
         LogPosition position = new LogPosition(1, storage.getLastPosition().index() + 1);
         storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
         SnapshotBuilder builder = new SnapshotBuilder(
-                storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, nowMillis));
+                storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, nowMillis, 0));
         Files.writeString(builder.getDirectory().resolve("state"), Long.toString(position.index()));
         builder.addAppendOnlyFile(Files.writeString(directory.resolve("history"), "event"), 5);
         builder.commitSnapshot();

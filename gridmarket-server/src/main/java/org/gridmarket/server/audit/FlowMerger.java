@@ -25,6 +25,9 @@ final class FlowMerger {
     private static final int QUEUED_STEPS_PER_SHARD = 32;
     private static final FlowStep END = new FlowStep();
 
+    /** The time that markets get, after a recovery, to curtail the fills whose headroom is gone. */
+    private static final long RECONCILIATION_MILLIS = 60_000;
+
     private final Violations violations;
     private final FlowAudit flows;
     private final MoveAudit moves;
@@ -40,6 +43,7 @@ final class FlowMerger {
         private FlowStep nextStep = END;
         private long mergedIndex;
         private volatile long logStartMillis;
+        private volatile long reconciledMillis;
 
         private Input(int shardId) {
             this.shardId = shardId;
@@ -48,6 +52,11 @@ final class FlowMerger {
         /** Declares, before the first step, the market time at which the retained log starts. */
         void setLogStartMillis(long marketMillis) {
             logStartMillis = marketMillis;
+        }
+
+        /** Declares, before the first step, the market time at which the shard last lost committed entries, or 0. */
+        void setRecoveryMillis(long marketMillis) {
+            reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
         }
 
         void add(FlowStep step) {
@@ -79,7 +88,7 @@ final class FlowMerger {
     long mergeAll() {
         inputsByShardId.values().forEach(this::takeNextStep);
         long logStartMillis = inputsByShardId.values().stream()
-                .mapToLong(input -> input.logStartMillis)
+                .mapToLong(input -> Math.max(input.logStartMillis, input.reconciledMillis))
                 .max()
                 .orElse(0);
         long fromMillis =
@@ -118,7 +127,9 @@ final class FlowMerger {
         }
         return input.nextStep.sourceIndexesByShardId.entrySet().stream().allMatch(source -> {
             Input sourceInput = inputsByShardId.get(source.getKey());
-            return sourceInput != null && sourceInput.mergedIndex >= source.getValue();
+            return sourceInput != null
+                    && (sourceInput.mergedIndex >= source.getValue()
+                            || input.nextStep.marketMillis < sourceInput.reconciledMillis);
         });
     }
 

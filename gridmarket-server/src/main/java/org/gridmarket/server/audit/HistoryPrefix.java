@@ -11,7 +11,7 @@ import org.gridmarket.server.history.SettlementHistory;
 import org.gridmarket.server.shard.ShardDirectory;
 import org.gridmarket.server.shard.ShardObserver;
 
-/** The part of a shard's history whose log entries have passed the retention, and so cannot be replayed. */
+/** The part of a shard's history whose log entries have expired or follow other rules, and so cannot be replayed. */
 final class HistoryPrefix {
     private HistoryPrefix() {}
 

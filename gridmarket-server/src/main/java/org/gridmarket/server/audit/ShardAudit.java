@@ -82,6 +82,7 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onStart(long index, ShardView view) throws IOException {
         flowInput.setLogStartMillis(view.queries().getMarketMillis());
+        flowInput.setRecoveryMillis(shard.findLastRecoveryMillis());
         // An arrival in the prefix waits for entries of its source, which may hold messages from before the retained
         // log.
         finishStep(index, 0);
@@ -131,6 +132,11 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onCopiedEvent(byte[] bytes, int offset, int length) {
         events.acceptCopy(DecodedEvent.decode(bytes, offset, length));
+    }
+
+    @Override
+    public void onRecovery(long versionCount) {
+        stamps.acceptRecovery(versionCount);
     }
 
     @Override

@@ -49,6 +49,11 @@ final class StampAudit {
         }
     }
 
+    /** Receives a recovery, which precedes the first tick of its term. */
+    void acceptRecovery(long skippedVersionCount) {
+        acceptImport(tickVersion - 1 + skippedVersionCount);
+    }
+
     void acceptEvent(DeviceEvent event) {
         for (int index = 0; index < event.getChangeCount(); index++) {
             if (event.getChangeKind(index) == FillKind.FILL) {

@@ -6,13 +6,16 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.server.shard.EntryApplier;
 import org.gridmarket.server.shard.EntryOutcome;
@@ -76,15 +79,29 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
                 replicas.stream().map(ShardDirectory::getSkippedInputsFile).toList());
     }
 
-    /** Applies the whole retained log, and returns the final state. */
+    /** Returns the market time of the last restore or forced recovery in the retained log, or 0. */
+    long findLastRecoveryMillis() throws IOException {
+        try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
+            Map<Integer, Long> firstMillisByRecoveryCount = new HashMap<>();
+            if (log.getRecoveryCount() > 0) {
+                log.forEachEntry((index, term, data) -> firstMillisByRecoveryCount.putIfAbsent(
+                        ReplicaDirectories.countRecoveries(term),
+                        LogEntry.parseFrom(data).getMarketMillis()));
+            }
+            return firstMillisByRecoveryCount.getOrDefault(log.getRecoveryCount(), 0L);
+        }
+    }
+
+    /** Applies the retained entries of this release's rules version, and returns the final state. */
     ShardView replay(Visitor visitor) throws IOException {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
             visitor.onUnreplicatedEntries(log.countUnreplicatedEntries());
+            log.skipToRulesVersion(MarketShard.RULES_VERSION);
             SnapshotSource baseSnapshot = log.getBaseSnapshot();
             EntryApplier applier = EntryApplier.load(baseSnapshot, loadSkippedInputs(), visitor);
             visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView());
             log.forEachEntry((index, term, data) -> {
-                LogEntry entry = EntryApplier.parseEntry(index, data);
+                LogEntry entry = EntryApplier.parseEntry(index, data, MarketShard.RULES_VERSION);
                 visitor.onStamp(term, entry);
                 EntryOutcome outcome = applier.apply(index, term, entry);
                 visitor.onEntry(index, entry, outcome, applier.getView());

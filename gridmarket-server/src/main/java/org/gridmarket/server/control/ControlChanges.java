@@ -117,7 +117,7 @@ final class ControlChanges {
         }
     }
 
-    private static ControlChange.Builder startChange(ControlView view) {
+    static ControlChange.Builder startChange(ControlView view) {
         return ControlChange.newBuilder().setBaseVersion(view.getVersion());
     }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.slf4j.Logger;
@@ -19,9 +20,13 @@ final class ControlFollower {
     private static final long STARTUP_TIMEOUT_MILLIS = 1000;
     private static final long RETRY_DELAY_MILLIS = 250;
 
+    /** Each random poll can open a connection, so they are rare. */
+    private static final int FAILED_POLLS_PER_RANDOM_POLL = 20;
+
     private final String nodeId;
     private final ControlCache cache;
     private final ControlPeers peers;
+    private int failedPollCount;
 
     ControlFollower(String nodeId, ControlCache cache, ControlPeers peers) {
         this.nodeId = nodeId;
@@ -53,11 +58,21 @@ final class ControlFollower {
         pollSources(POLL_WAIT);
     }
 
+    /** Asks any one member, because all the peers that the cache names may have been replaced or be as outdated. */
+    void pollRandomMember() throws InterruptedException {
+        List<String> nodeIds = cache.getView().getNodeIds();
+        applyResponse(
+                peers.requestUpdate(nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size())), Duration.ZERO));
+    }
+
     private void pollSources(Duration wait) throws InterruptedException {
         for (String source : cache.getView().listPeerIds(nodeId)) {
             if (applyResponse(peers.requestUpdate(source, wait))) {
                 return;
             }
+        }
+        if (++failedPollCount % FAILED_POLLS_PER_RANDOM_POLL == 0) {
+            pollRandomMember();
         }
         Thread.sleep(RETRY_DELAY_MILLIS);
     }

@@ -55,6 +55,13 @@ final class ControlPeers {
         return sendRequest(nodeId, request.build(), UPDATE_TIMEOUT, ControlUpdate.parser());
     }
 
+    /** Blocks for a node's status. An unreachable node has the default instance. */
+    NodeStatus fetchStatus(String nodeId) {
+        return requestStatus(nodeId)
+                .exceptionally(failure -> NodeStatus.getDefaultInstance())
+                .join();
+    }
+
     CompletableFuture<NodeStatus> requestStatus(String nodeId) {
         return requestStatus(nodeId, 1, Duration.ZERO);
     }

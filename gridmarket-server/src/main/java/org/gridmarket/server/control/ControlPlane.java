@@ -1,32 +1,34 @@
 package org.gridmarket.server.control;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
-import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
-import org.gridmarket.server.placement.CellLayout;
 import org.gridmarket.server.shard.ShardHost;
-import org.jspecify.annotations.Nullable;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardReplica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's part in cluster management. One thread follows the control state. Another reconciles the node with it: it
- * starts the replicas that the state assigns to the node, and returns shards to their preferred leaders.
+ * A node's part in cluster management. One thread follows the control state. A second reconciles the node's replicas and
+ * leaderships with it. A third changes the membership of the shards that the node leads.
  */
 public final class ControlPlane implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
@@ -36,15 +38,18 @@ public final class ControlPlane implements AutoCloseable {
     private final String nodeId;
     private final ControlCache cache;
     private final ShardHost shardHost;
-    private final Supplier<ControlReplica> replicaFactory;
+    private final LocalReplicas replicas;
+    private final MembershipReconciler membership;
+    private final FailureDetector failureDetector = new FailureDetector();
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
-    private final ExecutorService threads = Executors.newFixedThreadPool(2, new DefaultThreadFactory("control", true));
-    private volatile @Nullable ControlReplica replica;
+    private final ExecutorService threads = Executors.newFixedThreadPool(3, new DefaultThreadFactory("control", true));
+    private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
+    private volatile boolean paused;
     private volatile boolean serving;
 
     private interface Step {
-        void run() throws InterruptedException;
+        void run() throws IOException, InterruptedException;
     }
 
     public ControlPlane(
@@ -57,19 +62,24 @@ public final class ControlPlane implements AutoCloseable {
         this.nodeId = transport.getNodeId();
         this.cache = cache;
         this.shardHost = shardHost;
-        replicaFactory = () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache);
-        peers = new ControlPeers(
-                transport, cache, () -> replica, () -> StatusReports.describeNode(serving, cache, getLocalLogs()));
+        replicas = new LocalReplicas(
+                nodeId,
+                directory,
+                shardHost,
+                () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
+        peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
+        membership = new MembershipReconciler(peers, createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
     }
 
     /** Updates the cache and starts the node's replicas. With an empty disk it blocks until a peer responds. */
-    public void start() throws InterruptedException {
+    public void start() throws IOException, InterruptedException {
         ControlFollower follower = new ControlFollower(nodeId, cache, peers);
         follower.catchUp();
-        startAssignedReplicas();
-        threads.execute(() -> repeatStep(follower::followChanges));
-        threads.execute(() -> repeatStep(this::reconcileNode));
+        replicas.startAssignedReplicas(getView());
+        threads.execute(() -> repeatStep(() -> followChanges(follower)));
+        threads.execute(() -> repeatStep(this::reconcileReplicas));
+        threads.execute(() -> repeatStep(this::reconcileMembership));
     }
 
     /** Records, for status reports, that the node accepts clients. */
@@ -77,7 +87,18 @@ public final class ControlPlane implements AutoCloseable {
         serving = true;
     }
 
-    ControlView getView() {
+    /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+        applyPause();
+    }
+
+    /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
+    public ControlView replaceNode(String nodeId) throws InterruptedException {
+        return createProposer().updateState(view -> MembershipChanges.replaceNode(view, nodeId, this::isServing));
+    }
+
+    public ControlView getView() {
         return cache.getView();
     }
 
@@ -86,14 +107,8 @@ public final class ControlPlane implements AutoCloseable {
     }
 
     /** Returns this node's replicas by shard id. */
-    Map<Integer, ReplicatedLog<?>> getLocalLogs() {
-        Map<Integer, ReplicatedLog<?>> logs = new TreeMap<>();
-        ControlReplica controlReplica = replica;
-        if (controlReplica != null) {
-            logs.put(CellLayout.CONTROL_SHARD_ID, controlReplica.getLog());
-        }
-        shardHost.listReplicas().forEach(shard -> logs.put(shard.getShardId(), shard.getLog()));
-        return logs;
+    public Map<Integer, ReplicatedLog<?>> getLocalLogs() {
+        return replicas.getLogs();
     }
 
     /** Asks every node for its status. It does not need the control shard. */
@@ -112,23 +127,83 @@ public final class ControlPlane implements AutoCloseable {
                 .thenApply(status -> status.toBuilder().setMember(member).build());
     }
 
-    private void reconcileNode() throws InterruptedException {
+    private NodeStatus describeNode() {
+        return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
+                .setPaused(paused)
+                .putAllRecoveryProblems(recoveryProblemsByShardId)
+                .build();
+    }
+
+    private void followChanges(ControlFollower follower) throws InterruptedException {
+        follower.followChanges();
+        if (getLocalLogs().values().stream().anyMatch(log -> log.getLeaderHint() == null)) {
+            follower.pollRandomMember();
+        }
+    }
+
+    /** Needs no control leader, so it never waits for one. */
+    private void reconcileReplicas() throws IOException, InterruptedException {
         Thread.sleep(RECONCILE_INTERVAL_MILLIS);
-        startAssignedReplicas();
+        replicas.startAssignedReplicas(getView());
+        applyPause();
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : getLocalLogs().entrySet()) {
             leaderBalancer.checkShard(
                     entry.getKey(), entry.getValue(), getView().getReplicaNodeIds(entry.getKey()));
         }
+        replicas.deleteRetiredReplicas(getView(), peers);
+        recoveryProblemsByShardId = listLeaders().stream()
+                .collect(Collectors.toMap(
+                        leader -> leader.getReplica().getShardId(),
+                        leader -> StatusReports.describeRecovery(leader, getView())));
     }
 
-    private void startAssignedReplicas() {
-        for (ShardAssignment shard : getView().listShardsOfNode(nodeId)) {
-            if (shard.getId() != CellLayout.CONTROL_SHARD_ID) {
-                shardHost.startReplica(shard.getId());
-            } else if (replica == null) {
-                replica = replicaFactory.get();
+    private void reconcileMembership() throws InterruptedException {
+        Thread.sleep(RECONCILE_INTERVAL_MILLIS);
+        Map<Integer, ReplicatedLog<?>> logs = getLocalLogs();
+        List<String> deadNodeIds = failureDetector.listDeadNodeIds(
+                getView(), Maps.transformValues(logs, ReplicatedLog::getStatus), System.nanoTime());
+        for (String deadNodeId : deadNodeIds) {
+            if (MembershipChanges.listSpareIds(getView()).stream().anyMatch(this::isServing)
+                    && !peers.fetchStatus(deadNodeId).getReachable()) {
+                LOGGER.warn(
+                        "Replacing {}, which has been unreachable for {} s",
+                        deadNodeId,
+                        getView().getReplacementDelay().toSeconds());
+                replaceNode(deadNodeId);
             }
         }
+        for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
+            membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
+        }
+        for (ShardLeader leader : listLeaders()) {
+            if (getView().getShard(leader.getReplica().getShardId()).getForming()) {
+                membership.finishForming(leader);
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The next step repeats a snapshot that failed.
+    private synchronized void applyPause() {
+        for (ShardReplica replica : shardHost.listReplicas()) {
+            replica.setPaused(paused);
+            ReplicaStatus status = replica.getLog().getStatus();
+            if (paused
+                    && status.snapshotIndex() < status.appliedIndex()
+                    && status.appliedIndex() == status.lastLogIndex()) {
+                replica.getLog().takeSnapshot();
+            }
+        }
+    }
+
+    private boolean isServing(String nodeId) {
+        return peers.fetchStatus(nodeId).getServing();
+    }
+
+    private List<ShardLeader> listLeaders() {
+        return shardHost.listReplicas().stream()
+                .map(ShardReplica::findLeader)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void repeatStep(Step step) {
@@ -136,7 +211,7 @@ public final class ControlPlane implements AutoCloseable {
             while (!threads.isShutdown()) {
                 try {
                     step.run();
-                } catch (RuntimeException exception) {
+                } catch (IOException | RuntimeException exception) {
                     LOGGER.error("A control step failed and will be repeated", exception);
                     Thread.sleep(RECONCILE_INTERVAL_MILLIS);
                 }
@@ -146,7 +221,7 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-    /** Stops both threads. The replication host closes the logs. */
+    /** Stops the threads. The replication host closes the logs. */
     @Override
     public void close() {
         threads.shutdownNow();

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -73,11 +74,23 @@ final class ControlReplica {
             if (formatVersion != ControlView.FORMAT_VERSION) {
                 throw new IOException("control entry " + index + " has the unknown format version " + formatVersion);
             }
+            skipLostVersions(term);
             ControlChange change = ControlChange.parseFrom(entry);
             view = view.applyChange(change);
             publishUpdate(ControlUpdate.newBuilder().addChanges(change));
             if (applied != null) {
                 applied.complete(null);
+            }
+        }
+
+        /** After a forced recovery, other nodes may have cached versions that this log has lost. */
+        private void skipLostVersions(long term) {
+            long firstVersion =
+                    initialState.getVersion() + ((long) ReplicaDirectories.countRecoveries(term) << Integer.SIZE);
+            if (view.getVersion() < firstVersion) {
+                view = new ControlView(
+                        view.getState().toBuilder().setVersion(firstVersion).build());
+                publishUpdate(ControlUpdate.newBuilder().setState(view.getState()));
             }
         }
 

@@ -3,13 +3,10 @@ package org.gridmarket.server.control;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
@@ -29,6 +26,7 @@ import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.grpc.CallExecutors;
 import org.gridmarket.server.grpc.Caller;
 import org.gridmarket.server.grpc.Statuses;
 import org.gridmarket.server.security.TokenInterceptor;
@@ -36,7 +34,6 @@ import org.gridmarket.server.security.Tokens;
 
 /** The {@code Control} gRPC service. A node runs its operator calls one at a time, off the event loop. */
 public final class ControlService extends ControlGrpc.ControlImplBase implements AutoCloseable {
-    private static final int MAX_QUEUED_CALLS = 64;
 
     /** A status costs a message to every node, so callers share one for this long per node. */
     private static final long STATUS_CACHE_MILLIS_PER_NODE = 5;
@@ -45,18 +42,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private final ControlProposer proposer;
     private final GridClient client;
     private final Supplier<CompletableFuture<ClusterStatus>> status;
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            0,
-            1,
-            30,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_CALLS),
-            new DefaultThreadFactory("control-call", true),
-            (task, pool) -> {
-                throw Status.RESOURCE_EXHAUSTED
-                        .withDescription("the node has " + MAX_QUEUED_CALLS + " control calls queued")
-                        .asRuntimeException();
-            });
+    private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
 
     private interface OperatorCall<T> {
         T run(MarketAdministration markets) throws InterruptedException;

@@ -9,19 +9,19 @@ import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.server.security.PrivateFiles;
 
 /** A stored control state: a CRC-32C, then the protobuf message, which carries the format version. */
-final class ControlStateFile {
+public final class ControlStateFile {
     static final String FILE_NAME = "state.bin";
 
     private ControlStateFile() {}
 
-    static void writeState(Path file, ControlState state) throws IOException {
+    public static void writeState(Path file, ControlState state) throws IOException {
         byte[] message = state.toByteArray();
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + message.length);
         content.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);
         PrivateFiles.writeAtomically(file, content.array());
     }
 
-    static ControlState readState(Path file) throws IOException {
+    public static ControlState readState(Path file) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         if (content.remaining() <= Integer.BYTES || content.getInt() != computeChecksum(content.slice())) {
             throw new IOException(file + " fails its checksum");

@@ -1,6 +1,7 @@
 package org.gridmarket.server.control;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** One immutable version of the control state, with indexes. */
 public final class ControlView {
     public static final int FORMAT_VERSION = 1;
+
+    private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
 
     private final ControlState state;
     private final Map<String, Member> membersById;
@@ -54,8 +57,11 @@ public final class ControlView {
         if (change.getBaseVersion() != getVersion()) {
             return this;
         }
-        return new ControlView(state.toBuilder()
-                .setVersion(getVersion() + 1)
+        ControlState.Builder next = state.toBuilder().addAllRemovedMemberIds(change.getRemovedMemberIdsList());
+        if (change.hasReplacementDelay()) {
+            next.setReplacementDelay(change.getReplacementDelay());
+        }
+        return new ControlView(next.setVersion(getVersion() + 1)
                 .clearMembers()
                 .addAllMembers(mergeElements(
                         membersById, change.getMembersList(), Member::getId, change.getRemovedMemberIdsList()))
@@ -92,9 +98,20 @@ public final class ControlView {
 
     /** Returns the shard's nodes with the preferred leader first, or an empty list for an unknown shard. */
     public List<String> getReplicaNodeIds(int shardId) {
-        return shardsById
-                .getOrDefault(shardId, ShardAssignment.getDefaultInstance())
-                .getReplicaNodeIdsList();
+        return getShard(shardId).getReplicaNodeIdsList();
+    }
+
+    /** Returns an assignment without nodes for an unknown shard. */
+    public ShardAssignment getShard(int shardId) {
+        return shardsById.getOrDefault(shardId, ShardAssignment.getDefaultInstance());
+    }
+
+    /** Returns how long a node is unreachable before a spare replaces it, or zero if none ever does. */
+    public Duration getReplacementDelay() {
+        return Duration.ofSeconds(
+                state.hasReplacementDelay()
+                        ? state.getReplacementDelay().getSeconds()
+                        : DEFAULT_REPLACEMENT_DELAY_SECONDS);
     }
 
     public List<ShardAssignment> listShardsOfNode(String nodeId) {
@@ -115,9 +132,11 @@ public final class ControlView {
                 .toList();
     }
 
+    /** Returns the shards that can hold markets. */
     public List<Integer> getMarketShardIds() {
         return shardsById.keySet().stream()
-                .filter(shardId -> shardId != CellLayout.CONTROL_SHARD_ID)
+                .filter(shardId -> shardId != CellLayout.CONTROL_SHARD_ID
+                        && !getShard(shardId).getForming())
                 .toList();
     }
 

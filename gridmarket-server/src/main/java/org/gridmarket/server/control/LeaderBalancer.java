@@ -54,6 +54,7 @@ final class LeaderBalancer {
 
     private boolean canTakeOver(String preferredId, int shardId, ReplicaStatus local) throws InterruptedException {
         if (local.state() != ReplicaStatus.State.LEADER
+                || !local.members().contains(preferredId)
                 || local.unresponsiveMembers().contains(preferredId)) {
             return false;
         }

@@ -72,7 +72,7 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
     private void addShards(GetRoutingTableResponse.Builder table, ControlState state) {
         Map<Integer, ReplicatedLog<?>> localLogs = control.getLocalLogs();
         for (ShardAssignment shard : state.getShardsList()) {
-            if (shard.getId() != CellLayout.CONTROL_SHARD_ID) {
+            if (shard.getId() != CellLayout.CONTROL_SHARD_ID && !shard.getForming()) {
                 ReplicatedLog<?> log = localLogs.get(shard.getId());
                 String leaderId = log == null ? null : log.getLeaderHint();
                 table.addShardsBuilder()

@@ -1,9 +1,12 @@
 package org.gridmarket.server.control;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -12,8 +15,10 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.server.shard.ShardLeader;
 
 /** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
 final class StatusReports {
@@ -52,6 +57,25 @@ final class StatusReports {
                 .findFirst();
     }
 
+    /** Returns what a shard has left to do since it lost committed entries, or an empty string. */
+    static String describeRecovery(ShardLeader leader, ControlView view) {
+        if (ReplicaDirectories.countRecoveries(leader.getTerm()) == 0) {
+            return "";
+        }
+        Set<String> heldIds =
+                new HashSet<>(leader.getState().query(shard -> shard.queries().listMarketIds()));
+        for (MarketAssignment market : view.getState().getMarketsList()) {
+            boolean held = heldIds.contains(market.getMarket().getId());
+            if (held != (market.getShardId() == leader.getReplica().getShardId())
+                    && !market.getMove().getRunning()) {
+                return "market '" + market.getMarket().getId() + "' is "
+                        + (held ? "assigned to another shard" : "missing") + "; restore a backup";
+            }
+        }
+        int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
+        return count == 0 ? "" : count + " markets are reconciling their allowances";
+    }
+
     private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {
         boolean leader = status.state() == ReplicaStatus.State.LEADER;
         boolean active = leader || status.state() == ReplicaStatus.State.FOLLOWER;
@@ -61,6 +85,9 @@ final class StatusReports {
                 .setLeader(leader)
                 .setTerm(status.term())
                 .setAppliedIndex(status.appliedIndex())
+                .setLastLogIndex(status.lastLogIndex())
+                .setSnapshotIndex(status.snapshotIndex())
+                .addAllMemberNodeIds(status.members())
                 .setWaitingFor(
                         active || !status.waitingFor().isEmpty()
                                 ? status.waitingFor()
@@ -89,6 +116,29 @@ final class StatusReports {
                 status.addProblems(nodeId + " does not respond to the leader");
             }
         }
-        return status.getLeaderNodeId().isEmpty() ? status.addProblems("no leader is elected") : status;
+        NodeStatus leaderNode = nodesById.get(status.getLeaderNodeId());
+        return leaderNode == null
+                ? status.addProblems("no leader is elected")
+                : status.addAllProblems(listPendingChanges(shard, leader, leaderNode));
+    }
+
+    private static List<String> listPendingChanges(ShardAssignment shard, ReplicaReport leader, NodeStatus leaderNode) {
+        List<String> problems = new ArrayList<>();
+        for (String nodeId : shard.getReplicaNodeIdsList()) {
+            if (shard.getRetiringNodeIdsList().contains(nodeId)) {
+                problems.add(nodeId + " is being replaced");
+            } else if (leader.getMemberNodeIdsCount() > 0
+                    && !leader.getMemberNodeIdsList().contains(nodeId)) {
+                problems.add(nodeId + " has not joined yet");
+            }
+        }
+        if (shard.getForming()) {
+            problems.add("the shard is being created");
+        }
+        String recoveryProblem = leaderNode.getRecoveryProblemsOrDefault(shard.getId(), "");
+        if (!recoveryProblem.isEmpty()) {
+            problems.add(recoveryProblem);
+        }
+        return problems;
     }
 }

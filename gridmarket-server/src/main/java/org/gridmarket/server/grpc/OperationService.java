@@ -1,32 +1,76 @@
 package org.gridmarket.server.grpc;
 
 import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.server.shard.ShardLeader;
 
 /** Passes an operator's operations to a shard's log. */
 final class OperationService extends OperationServiceGrpc.OperationServiceImplBase {
     private final ShardHost host;
+    private final EnrolmentGuard guard;
 
-    OperationService(ShardHost host) {
+    OperationService(ShardHost host, EnrolmentGuard guard) {
         this.host = host;
+        this.guard = guard;
     }
 
     @Override
     public void applyOperations(ApplyOperationsRequest request, StreamObserver<ApplyOperationsResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
-            OperationBatch.Builder batch = OperationBatch.newBuilder();
-            request.getOperationsList().forEach(operation -> batch.addOperations(operation.toByteString()));
-            CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
-            if (!host.requireLeader(request.getShardId()).offerOperations(batch.build(), result)) {
-                throw Statuses.createOverload("the operation queue of shard " + request.getShardId() + " is full");
-            }
-            return result;
+            ShardLeader leader = host.requireLeader(request.getShardId());
+            List<String> deviceIds = request.getOperationsList().stream()
+                    .flatMap(OperationService::streamEnrolledIds)
+                    .toList();
+            return guard.runExclusively(
+                    request.getShardId(),
+                    deviceIds,
+                    feederIdsByDeviceId ->
+                            applyUpToDuplicate(leader, request.getOperationsList(), feederIdsByDeviceId));
         });
+    }
+
+    /** @param feederIdsByDeviceId the devices that other shards hold */
+    private static CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
+            ShardLeader leader, List<OperationProto.Operation> operations, Map<String, String> feederIdsByDeviceId) {
+        OperationBatch.Builder batch = OperationBatch.newBuilder();
+        for (OperationProto.Operation operation : operations) {
+            Optional<String> duplicateId = streamEnrolledIds(operation)
+                    .filter(feederIdsByDeviceId::containsKey)
+                    .findFirst();
+            if (duplicateId.isPresent()) {
+                String error = "device '" + duplicateId.get() + "' is already enrolled on feeder '"
+                        + feederIdsByDeviceId.get(duplicateId.get()) + "'";
+                return offerBatch(leader, batch.build())
+                        .thenApply(response -> response.getError().isEmpty()
+                                ? response.toBuilder().setError(error).build()
+                                : response);
+            }
+            batch.addOperations(operation.toByteString());
+        }
+        return offerBatch(leader, batch.build());
+    }
+
+    private static CompletableFuture<ApplyOperationsResponse> offerBatch(ShardLeader leader, OperationBatch batch) {
+        CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
+        if (!leader.offerOperations(batch, result)) {
+            throw Statuses.createOverload(
+                    "the operation queue of shard " + leader.getReplica().getShardId() + " is full");
+        }
+        return result;
+    }
+
+    private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {
+        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getId());
     }
 }

@@ -1,20 +1,20 @@
 package org.gridmarket.server.launcher;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.control.MemberAddresses;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
-import org.gridmarket.server.security.CertificateAuthority;
-import org.gridmarket.server.security.NodeTls;
 import org.gridmarket.server.security.PrivateFiles;
 import org.gridmarket.server.security.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,11 @@ public record ClusterDirectory(Path path) {
 
     /** Creates a cluster's files. The bundles appear last and at once, so an interrupted creation leaves no cluster. */
     public void createCluster(ClusterSpecification specification) throws IOException {
+        createCluster(specification, null);
+    }
+
+    /** Creates a cluster that starts from {@code backup}. It has a new id, so the nodes of the old one cannot join it. */
+    public void createCluster(ClusterSpecification specification, @Nullable ClusterBackup backup) throws IOException {
         Path stagingDirectory = getStagingDirectory();
         boolean interrupted = Files.exists(stagingDirectory);
         if (hasCluster() || (Files.exists(getClusterFilePath()) && !interrupted)) {
@@ -42,22 +47,22 @@ public record ClusterDirectory(Path path) {
         }
         String operatorSecret = Tokens.generateSecret();
         ControlState state = specification.createInitialState(operatorSecret);
-        createDirectory();
-        if (interrupted) {
-            MoreFiles.deleteRecursively(stagingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        if (backup != null) {
+            state = backup.mergeState(state);
         }
+        createDirectory();
+        PrivateFiles.deleteRecursively(stagingDirectory);
         boolean tls = specification.usesTls();
+        List<NodeBundle> bundles = new ArrayList<>();
         for (Member member : state.getMembersList()) {
-            NodeBundle.Settings settings =
-                    NodeBundle.Settings.create(member.getId(), specification.getBindAddress(member), tls);
-            NodeBundle bundle = new NodeBundle(stagingDirectory.resolve(member.getId()), settings, state);
-            bundle.writeFiles();
-            new DataDirectory(bundle).formatReplicas();
+            NodeBundle bundle = writeBundle(stagingDirectory, specification, member, state);
+            new DataDirectory(bundle).formatReplicas(backup == null ? null : backup.getShardsDirectory());
+            bundles.add(bundle);
         }
         List<ClusterFile.Node> nodes = state.getMembersList().stream()
                 .map(member -> describeNode(member, tls, null, List.of()))
                 .toList();
-        new ClusterFile(operatorSecret, tls ? issueCertificates(state, stagingDirectory) : null, nodes)
+        new ClusterFile(operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes)
                 .write(getClusterFilePath());
         PrivateFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
     }
@@ -66,17 +71,70 @@ public record ClusterDirectory(Path path) {
     public void deleteCluster() throws IOException {
         PrivateFiles.moveAtomically(getBundlesDirectory(), getStagingDirectory());
         Files.deleteIfExists(getClusterFilePath());
-        MoreFiles.deleteRecursively(getStagingDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        PrivateFiles.deleteRecursively(getStagingDirectory());
     }
 
     public List<NodeBundle> readBundles() {
         if (!hasCluster()) {
             throw new InvalidInputException("directory " + path + " has no cluster");
         }
-        NodeBundle first = NodeBundle.read(getBundleDirectory(ClusterSpecification.formatNodeId(0)));
-        return first.initialState().getMembersList().stream()
-                .map(member -> NodeBundle.read(getBundleDirectory(member.getId())))
+        return ClusterFile.read(getClusterFilePath()).nodes().stream()
+                .map(node -> NodeBundle.read(getBundleDirectory(node.id())))
                 .toList();
+    }
+
+    /**
+     * Writes bundles for new nodes, and returns the nodes. It replaces any bundle that an interrupted attempt left, since
+     * that node never became a member.
+     */
+    List<Member> createBundles(ControlState state, List<String> hosts, int basePort) throws IOException {
+        NodeBundle template = readBundles().get(0);
+        ClusterSpecification specification = new ClusterSpecification(
+                hosts, basePort, 0, ClockDefinition.UTC, template.settings().tls());
+        if (specification.usesTls() != template.settings().tls()) {
+            throw new InvalidInputException(
+                    "the cluster has no TLS, so hosts " + hosts + " must be loopback addresses");
+        }
+        List<Member> members = specification.listNewMembers(state);
+        List<NodeBundle> bundles = new ArrayList<>();
+        for (Member member : members) {
+            PrivateFiles.deleteRecursively(getBundleDirectory(member.getId()));
+            NodeBundle bundle = writeBundle(getBundlesDirectory(), specification, member, template.initialState());
+            bundle.writeMembership(state.toBuilder().addAllMembers(members).build());
+            bundles.add(bundle);
+        }
+        if (specification.usesTls()) {
+            new ClusterCertificates(path).certifyNodes(bundles);
+        }
+        return members;
+    }
+
+    /** Brings cluster.json and the bundles to the membership in {@code state}. */
+    void updateMembership(ControlState state) throws IOException {
+        ClusterFile file = ClusterFile.read(getClusterFilePath());
+        Map<String, ClusterFile.Node> nodesById =
+                file.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, node -> node));
+        List<ClusterFile.Node> nodes = state.getMembersList().stream()
+                .map(member -> nodesById.getOrDefault(
+                        member.getId(), describeNode(member, file.caCertificate() != null, null, List.of())))
+                .toList();
+        new ClusterFile(file.operatorToken(), file.caCertificate(), nodes).write(getClusterFilePath());
+        for (NodeBundle bundle : readBundles()) {
+            bundle.writeMembership(state);
+        }
+    }
+
+    /** Gives every bundle a new key and certificate. A new authority also invalidates all earlier certificates. */
+    public void renewCertificates(boolean replacesAuthority) throws IOException {
+        ClusterFile file = ClusterFile.read(getClusterFilePath());
+        if (file.caCertificate() == null) {
+            throw new InvalidInputException("the cluster in " + path + " does not use TLS");
+        }
+        ClusterCertificates certificates = new ClusterCertificates(path);
+        String certificatePem = replacesAuthority
+                ? certificates.createAuthority(readBundles())
+                : certificates.renewAuthority(readBundles());
+        new ClusterFile(file.operatorToken(), certificatePem, file.nodes()).write(getClusterFilePath());
     }
 
     public Path getBundleDirectory(String nodeId) {
@@ -112,17 +170,13 @@ public record ClusterDirectory(Path path) {
         }
     }
 
-    /** Returns the authority's certificate. */
-    private String issueCertificates(ControlState state, Path bundlesDirectory) throws IOException {
-        CertificateAuthority authority = new CertificateAuthority(state.getClusterId());
-        String certificatePem = authority.getCredentials().certificatePem();
-        PrivateFiles.writeAtomically(path.resolve("ca.pem"), certificatePem);
-        PrivateFiles.writeAtomically(
-                path.resolve("ca.key"), authority.getCredentials().privateKeyPem());
-        for (Member member : state.getMembersList()) {
-            new NodeTls(bundlesDirectory.resolve(member.getId()))
-                    .writeFiles(certificatePem, authority.issueNodeCredentials(member.getId(), member.getHost()));
-        }
-        return certificatePem;
+    private static NodeBundle writeBundle(
+            Path bundlesDirectory, ClusterSpecification specification, Member member, ControlState initialState)
+            throws IOException {
+        NodeBundle.Settings settings = NodeBundle.Settings.create(
+                member.getId(), specification.getBindAddress(member), specification.usesTls());
+        NodeBundle bundle = new NodeBundle(bundlesDirectory.resolve(member.getId()), settings, initialState);
+        bundle.writeFiles();
+        return bundle;
     }
 }

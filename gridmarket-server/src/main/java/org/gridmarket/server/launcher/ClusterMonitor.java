@@ -50,6 +50,8 @@ public final class ClusterMonitor {
         for (NodeStatus node : status.getNodesList()) {
             if (!node.getServing()) {
                 problems.add(node.getMember().getId() + (node.getReachable() ? " is starting" : " is unreachable"));
+            } else if (node.getPaused()) {
+                problems.add(node.getMember().getId() + " is paused");
             }
         }
         for (ShardStatus shard : status.getShardsList()) {
@@ -72,6 +74,11 @@ public final class ClusterMonitor {
             }
             return problems;
         });
+    }
+
+    /** Waits until {@code check} lists no problem. */
+    void awaitStatus(Function<ClusterStatus, List<String>> check) throws InterruptedException {
+        pollUntilNoProblems(() -> requestStatus(client), check);
     }
 
     /** Waits until every market quotes whose root quotes or is in {@code suppliedRootIds}. */

@@ -1,14 +1,12 @@
 package org.gridmarket.server.launcher;
 
 import com.google.common.net.InetAddresses;
-import com.google.common.net.InternetDomainName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.control.Clock;
@@ -18,6 +16,7 @@ import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.control.MemberAddresses;
 import org.gridmarket.server.placement.CellLayout;
 import org.gridmarket.server.security.Tokens;
 
@@ -33,20 +32,12 @@ public record ClusterSpecification(
         List<String> hosts, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 3;
-    private static final int MAX_PORT = 65_535;
 
     public ClusterSpecification {
         hosts = hosts.stream()
                 .map(host -> host.strip().toLowerCase(Locale.ROOT))
                 .toList();
-        for (String host : hosts) {
-            boolean valid = InetAddresses.isInetAddress(host)
-                    ? !InetAddresses.forString(host).isAnyLocalAddress()
-                    : InternetDomainName.isValid(host);
-            if (!valid) {
-                throw new InvalidInputException("host '" + host + "' is not a machine's name or IP address");
-            }
-        }
+        hosts.forEach(MemberAddresses::checkHost);
     }
 
     static String formatNodeId(int nodeIndex) {
@@ -85,14 +76,21 @@ public record ClusterSpecification(
     }
 
     List<Member> listMembers() {
-        Map<String, Integer> portCountsByHost = new HashMap<>();
+        return listNewMembers(ControlState.getDefaultInstance());
+    }
+
+    /** Returns a node for each host, with ids and ports that follow those in {@code state}. */
+    List<Member> listNewMembers(ControlState state) {
+        Map<String, Integer> nextPortsByHost = new HashMap<>();
+        state.getMembersList()
+                .forEach(member -> nextPortsByHost.merge(member.getHost(), member.getPeerPort() + 1, Math::max));
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
-            int portCount = portCountsByHost.merge(host, PORTS_PER_NODE, Integer::sum);
-            Limits.checkRange("base port", basePort, 1, MAX_PORT + 1 - portCount);
-            int firstPort = basePort + portCount - PORTS_PER_NODE;
+            int firstPort = nextPortsByHost.getOrDefault(host, basePort);
+            Limits.checkRange("base port", firstPort, 1, MemberAddresses.MAX_PORT + 1 - PORTS_PER_NODE);
+            nextPortsByHost.put(host, firstPort + PORTS_PER_NODE);
             members.add(Member.newBuilder()
-                    .setId(formatNodeId(members.size()))
+                    .setId(formatNodeId(state.getMembersCount() + state.getRemovedMemberIdsCount() + members.size()))
                     .setHost(host)
                     .setHttpPort(firstPort)
                     .setGrpcPort(firstPort + 1)

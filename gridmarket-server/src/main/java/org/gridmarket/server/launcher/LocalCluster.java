@@ -2,12 +2,14 @@ package org.gridmarket.server.launcher;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster whose nodes all run on this machine. It is created, started and loaded as one on many machines is. */
 public final class LocalCluster implements AutoCloseable {
+    private static final Duration PAUSE_CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FINAL_SNAPSHOT_TIMEOUT = Duration.ofSeconds(60);
+
     private final ClusterDirectory directory;
     private final List<NodeBundle> bundles;
     private final Map<String, NodeRunner> runnersByNodeId = new LinkedHashMap<>();
 
-    private LocalCluster(LocalClusterOptions options) {
+    LocalCluster(LocalClusterOptions options) {
         directory = new ClusterDirectory(options.directory());
         bundles = directory.readBundles();
         for (NodeBundle bundle : bundles) {
@@ -102,6 +107,29 @@ public final class LocalCluster implements AutoCloseable {
     public ClusterStatus awaitHealthy() throws InterruptedException {
         try (GridClient client = GridClient.create(getClusterFile())) {
             return new ClusterMonitor(client, this::checkStartups).awaitHealthy();
+        }
+    }
+
+    /** Pauses the cluster before a stop, so that a later release need not execute any of its log entries. */
+    public void takeFinalSnapshots() throws IOException, InterruptedException {
+        List<String> stoppedIds = new ArrayList<>();
+        for (String nodeId : runnersByNodeId.keySet()) {
+            if (!isRunning(nodeId)) {
+                stoppedIds.add(nodeId);
+            }
+        }
+        if (stoppedIds.size() == bundles.size()) {
+            return;
+        }
+        long deadlineNanos = System.nanoTime() + FINAL_SNAPSHOT_TIMEOUT.toNanos();
+        try (GridClient client =
+                GridClient.create(ClientOptions.of(getClusterFile()).withTimeout(PAUSE_CALL_TIMEOUT))) {
+            new ClusterMaintenance(client, () -> {
+                        if (System.nanoTime() - deadlineNanos > 0) {
+                            throw new ClusterException("they took over " + FINAL_SNAPSHOT_TIMEOUT.toSeconds() + " s");
+                        }
+                    })
+                    .pauseCluster();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.server.node;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -9,8 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaDirectories;
@@ -19,6 +24,7 @@ import org.gridmarket.server.control.ControlView;
 import org.gridmarket.server.placement.CellLayout;
 import org.gridmarket.server.security.PrivateFiles;
 import org.gridmarket.server.shard.ShardDirectory;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,17 +52,50 @@ public final class DataDirectory {
         lockFile = path.resolve("node.lock");
     }
 
-    /** Creates the node's replicas of a new cluster. Only cluster creation calls it: a node never bootstraps. */
-    public void formatReplicas() throws IOException {
+    /** Creates the node's replicas of a new cluster, empty or from a backup.
+     * Only cluster creation calls it: a node never bootstraps. */
+    public void formatReplicas(@Nullable Path backupShardsDirectory) throws IOException {
         PrivateFiles.createDirectories(path);
         checkIdentity();
         getControlDirectory().writeInitialState(bundle.initialState());
         for (ShardAssignment shard : new ControlView(bundle.initialState()).listShardsOfNode(bundle.getNodeId())) {
-            Path logDirectory = shard.getId() == CellLayout.CONTROL_SHARD_ID
-                    ? getControlDirectory().getLogDirectory()
-                    : ShardDirectory.of(getShardsDirectory(), shard.getId()).getLogDirectory();
-            ReplicaDirectories.format(logDirectory, bundle.getNodeId(), Set.copyOf(shard.getReplicaNodeIdsList()));
+            Path logDirectory = getLogDirectory(shard.getId());
+            Set<String> memberIds = Set.copyOf(shard.getReplicaNodeIdsList());
+            if (backupShardsDirectory == null || shard.getId() == CellLayout.CONTROL_SHARD_ID) {
+                ReplicaDirectories.format(logDirectory, bundle.getNodeId(), memberIds);
+            } else {
+                Path source =
+                        ShardDirectory.of(backupShardsDirectory, shard.getId()).getLogDirectory();
+                ReplicaDirectories.restoreReplica(source, logDirectory, bundle.getNodeId(), memberIds);
+            }
         }
+    }
+
+    /** Returns the last log index of each replica that a stopped node has data for, by shard id. */
+    public Map<Integer, Long> readLastIndexes() throws IOException {
+        List<Integer> shardIds = new ArrayList<>(ShardDirectory.listShardIds(getShardsDirectory()));
+        shardIds.add(CellLayout.CONTROL_SHARD_ID);
+        Map<Integer, Long> indexesByShardId = new TreeMap<>();
+        for (int shardId : shardIds) {
+            indexesByShardId.put(shardId, ReplicaDirectories.readLastIndex(getLogDirectory(shardId)));
+        }
+        indexesByShardId.values().removeIf(index -> index == 0);
+        return indexesByShardId;
+    }
+
+    /** Makes a stopped node the only member of each of its shards. Entries that it lacks are lost. */
+    public void forceRecovery() throws IOException, InterruptedException {
+        try (Closeable lock = acquireLock()) {
+            for (int shardId : readLastIndexes().keySet()) {
+                ReplicaDirectories.forceRecovery(getLogDirectory(shardId));
+            }
+        }
+    }
+
+    private Path getLogDirectory(int shardId) {
+        return shardId == CellLayout.CONTROL_SHARD_ID
+                ? getControlDirectory().getLogDirectory()
+                : ShardDirectory.of(getShardsDirectory(), shardId).getLogDirectory();
     }
 
     /**
@@ -83,7 +122,7 @@ public final class DataDirectory {
     }
 
     /** Creates the directory if it is missing, and locks it until the result is closed. */
-    AutoCloseable acquireLock() throws IOException, InterruptedException {
+    Closeable acquireLock() throws IOException, InterruptedException {
         if (!Files.isDirectory(path)) {
             PrivateFiles.createDirectories(path);
         }

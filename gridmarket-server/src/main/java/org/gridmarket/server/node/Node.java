@@ -38,6 +38,8 @@ import org.gridmarket.server.http.Router;
 import org.gridmarket.server.http.api.HttpApi;
 import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.http.openadr.OpenAdrApi;
+import org.gridmarket.server.maintenance.MaintenanceService;
+import org.gridmarket.server.maintenance.NodeRequests;
 import org.gridmarket.server.rebalancing.MoveSupervisor;
 import org.gridmarket.server.rebalancing.RebalancingService;
 import org.gridmarket.server.security.NodeTls;
@@ -92,7 +94,7 @@ public final class Node {
     private void startComponents() throws IOException, InterruptedException {
         DataDirectory data = new DataDirectory(bundle);
         addComponent(data.acquireLock());
-        ControlCache cache = data.getControlDirectory().openCache(bundle.initialState());
+        ControlCache cache = data.getControlDirectory().openCache(bundle.readSeedState());
         NodeTransport transport = addComponent(startTransport(cache));
         ReplicationHost replication = addComponent(new ReplicationHost(transport, ReplicationOptions.DEFAULTS));
         ShardHost shards = addComponent(new ShardHost(
@@ -103,10 +105,11 @@ public final class Node {
                 cache.getView().getClock()));
         ControlPlane control = addComponent(new ControlPlane(
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
+        NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
         addComponent(new MoveSupervisor(cache, control.createProposer(), transport, shards));
         GridClient client = addComponent(createClient());
-        startGrpcServer(cache, control, shards, client);
+        startGrpcServer(cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, shards);
         control.markServing();
     }
@@ -131,9 +134,12 @@ public final class Node {
                         channel -> channel.eventLoopGroup(eventLoops).channelType(NioSocketChannel.class)));
     }
 
-    private void startGrpcServer(ControlCache cache, ControlPlane control, ShardHost shards, GridClient client)
+    private void startGrpcServer(
+            ControlCache cache, ControlPlane control, NodeRequests nodeRequests, ShardHost shards, GridClient client)
             throws IOException {
-        List<ServerServiceDefinition> services = new ArrayList<>(ShardServices.create(shards));
+        List<ServerServiceDefinition> services =
+                new ArrayList<>(ShardServices.create(shards, nodeRequests.getEnrolmentGuard()));
+        services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control.createProposer(), shards))

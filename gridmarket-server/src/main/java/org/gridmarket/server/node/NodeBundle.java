@@ -25,6 +25,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
     private static final int FORMAT_VERSION = 1;
     private static final String SETTINGS_FILE_NAME = "node.json";
     private static final String INITIAL_STATE_FILE_NAME = "initial-state.txtpb";
+    private static final String MEMBERSHIP_FILE_NAME = "membership.txtpb";
 
     /** For one core and 4 GiB; journal/node-process.md compares the collectors. */
     private static final List<String> JVM_OPTIONS = List.of(
@@ -82,12 +83,41 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
         PrivateFiles.writeAtomically(getJvmOptionsFile(), String.join("\n", JVM_OPTIONS) + "\n");
     }
 
+    /** Records the nodes and shards of {@code state}, for a start with an empty data directory. */
+    public void writeMembership(ControlState state) throws IOException {
+        ControlState membership = ControlState.newBuilder()
+                .addAllMembers(state.getMembersList())
+                .addAllShards(state.getShardsList())
+                .build();
+        PrivateFiles.writeAtomically(
+                directory.resolve(MEMBERSHIP_FILE_NAME), TextFormat.printer().printToString(membership));
+    }
+
+    /** Returns the state that tells a node without data which peers to ask. */
+    ControlState readSeedState() {
+        Path file = directory.resolve(MEMBERSHIP_FILE_NAME);
+        if (!Files.exists(file)) {
+            return initialState;
+        }
+        try {
+            // Without a version it is replaced by a whole state, never by changes on top of it.
+            return initialState.toBuilder()
+                    .clearVersion()
+                    .clearMembers()
+                    .clearShards()
+                    .mergeFrom(TextFormat.parse(Files.readString(file), ControlState.class))
+                    .build();
+        } catch (IOException exception) {
+            throw new InvalidInputException("cannot read " + file + ": " + exception.getMessage(), exception);
+        }
+    }
+
     public String getNodeId() {
         return settings.nodeId();
     }
 
     public Member getMember() {
-        return initialState.getMembersList().stream()
+        return readSeedState().getMembersList().stream()
                 .filter(member -> member.getId().equals(getNodeId()))
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException(directory.resolve(SETTINGS_FILE_NAME) + ": nodeId '"

@@ -3,6 +3,7 @@ package org.gridmarket.server.placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ShardAssignment;
 
@@ -34,6 +35,21 @@ public final class CellLayout {
             }
         }
         return shards;
+    }
+
+    /** Returns the market shards of new cells, with consecutive ids from {@code firstShardId}. */
+    public static List<ShardAssignment> assignNewCells(List<String> nodeIds, int firstShardId) {
+        if (nodeIds.size() % CELL_SIZE != 0) {
+            throw new InvalidInputException(
+                    "new cells need a multiple of " + CELL_SIZE + " nodes, not " + nodeIds.size());
+        }
+        return assignShards(nodeIds, 0).stream()
+                .skip(1)
+                .map(shard -> shard.toBuilder()
+                        .setId(firstShardId + shard.getId() - 1)
+                        .setForming(true)
+                        .build())
+                .toList();
     }
 
     private static ShardAssignment createAssignment(int shardId, List<String> nodeIds, int cellIndex, int leaderIndex) {

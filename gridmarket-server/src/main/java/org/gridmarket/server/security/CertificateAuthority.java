@@ -1,6 +1,7 @@
 package org.gridmarket.server.security;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -12,6 +13,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -22,9 +24,12 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -42,7 +47,7 @@ public final class CertificateAuthority {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final X500Name name;
-    private final KeyPair keyPair = generateKeyPair();
+    private final KeyPair keyPair;
     private final Credentials credentials;
 
     /** An X.509 certificate and its PKCS #8 private key, both in PEM form. */
@@ -53,6 +58,11 @@ public final class CertificateAuthority {
     }
 
     public CertificateAuthority(String clusterId) {
+        this(clusterId, generateKeyPair());
+    }
+
+    private CertificateAuthority(String clusterId, KeyPair keyPair) {
+        this.keyPair = keyPair;
         name = createName("gridmarket " + clusterId);
         credentials = signCertificate(
                 name,
@@ -61,6 +71,21 @@ public final class CertificateAuthority {
                 keyPair,
                 builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    }
+
+    /** Loads an authority's key. Its new certificate is interchangeable with the stored one, and expires later. */
+    public static CertificateAuthority load(String clusterId, Credentials stored) throws IOException {
+        if (!(new PEMParser(new StringReader(stored.certificatePem())).readObject()
+                        instanceof X509CertificateHolder certificate)
+                || !(new PEMParser(new StringReader(stored.privateKeyPem())).readObject()
+                        instanceof PrivateKeyInfo key)) {
+            throw new IOException("expected an X.509 certificate and a PKCS #8 private key in PEM form");
+        }
+        JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
+        return new CertificateAuthority(
+                clusterId,
+                new KeyPair(
+                        converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(key)));
     }
 
     public Credentials getCredentials() {

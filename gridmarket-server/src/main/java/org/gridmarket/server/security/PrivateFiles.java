@@ -1,5 +1,7 @@
 package org.gridmarket.server.security;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +39,13 @@ public final class PrivateFiles {
     public static void moveAtomically(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         forceToDisk(target.resolveSibling("."));
+    }
+
+    /** Deletes {@code path} and everything below it, if it exists. */
+    public static void deleteRecursively(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
     }
 
     private static void forceToDisk(Path path) throws IOException {

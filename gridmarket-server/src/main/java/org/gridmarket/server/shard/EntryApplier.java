@@ -20,6 +20,7 @@ import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.server.handoff.ShardHandoff;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,12 @@ public final class EntryApplier {
 
     private final OutputCollector output;
     private final InputGuard guard;
+    private final ShardObserver observer;
     private final MarketShard markets;
     private final ShardHandoff handoff;
     private final BatchExecutor batchExecutor;
     private long tickCount;
+    private int recoveryCount;
     private long monotonicMillis;
 
     private EntryApplier(
@@ -49,12 +52,14 @@ public final class EntryApplier {
             ShardObserver observer) {
         header.getSkippedInputs().getInputsList().forEach(skippedInputs::add);
 
+        this.observer = observer;
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
         this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
         this.tickCount = header.getTickCount();
+        this.recoveryCount = header.getRecoveryCount();
     }
 
     /** Loads {@code snapshot}, or for null creates the state before the first entry. */
@@ -67,9 +72,15 @@ public final class EntryApplier {
                 snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
     }
 
-    public static LogEntry parseEntry(long index, ByteBuffer data) throws IOException {
+    /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */
+    public static LogEntry parseEntry(long index, ByteBuffer data, int rulesVersion) throws IOException {
         LogEntry entry = LogEntry.parseFrom(data);
         FormatVersions.check("log entry " + index, entry.getFormatVersion(), FormatVersions.LOG_ENTRY);
+        if (entry.getRulesVersion() != rulesVersion) {
+            throw new IOException("log entry " + index + " has rules version " + entry.getRulesVersion()
+                    + ", but this release executes version " + rulesVersion
+                    + "; start the release that wrote it, run 'gridmarket cluster pause', and then upgrade");
+        }
         return entry;
     }
 
@@ -84,6 +95,11 @@ public final class EntryApplier {
             }
             markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
             monotonicMillis = entry.getMonotonicMillis();
+            if (ReplicaDirectories.countRecoveries(term) > recoveryCount) {
+                recoveryCount = ReplicaDirectories.countRecoveries(term);
+                markets.beginRecovery();
+                observer.onRecovery(markets.getQueries().getMarketMillis());
+            }
             return applyInputs(index, entry);
         } catch (RuntimeException exception) {
             throw new EngineFailureException(index, guard.getStep(), exception);
@@ -107,6 +123,7 @@ public final class EntryApplier {
                 .setFormatVersion(FormatVersions.SNAPSHOT)
                 .setTickCount(tickCount)
                 .setHandoff(handoff.captureState())
+                .setRecoveryCount(recoveryCount)
                 .build();
     }
 

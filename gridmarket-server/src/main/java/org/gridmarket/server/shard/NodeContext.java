@@ -13,4 +13,5 @@ record NodeContext(
         ClockExchange clockExchange,
         TimeSource time,
         ScheduledExecutorService scheduler,
-        ShardObserver observer) {}
+        ShardObserver observer,
+        int rulesVersion) {}

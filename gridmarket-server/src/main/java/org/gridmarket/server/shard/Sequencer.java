@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
@@ -61,6 +62,10 @@ final class Sequencer {
     /** The clock and the log. */
     interface Environment {
         OptionalLong findMarketMillis();
+
+        default int getRulesVersion() {
+            return MarketShard.RULES_VERSION;
+        }
 
         /** Appends the entry. The proposal is later either completed or failed. */
         void append(Proposal proposal);
@@ -216,6 +221,7 @@ final class Sequencer {
     private Proposal buildProposal(long marketMillis, long nowNanos) {
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
+                .setRulesVersion(environment.getRulesVersion())
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(nowNanos / TimeSource.NANOS_PER_MILLI)
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));

@@ -1,6 +1,12 @@
 package org.gridmarket.server.shard;
 
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The files of one replica of a shard. */
 public record ShardDirectory(Path path) {
@@ -9,6 +15,19 @@ public record ShardDirectory(Path path) {
 
     public static ShardDirectory of(Path shardsDirectory, int shardId) {
         return new ShardDirectory(shardsDirectory.resolve(Integer.toString(shardId)));
+    }
+
+    /** Returns the shards that have a directory in {@code shardsDirectory}, by ascending id. */
+    public static List<Integer> listShardIds(Path shardsDirectory) throws IOException {
+        if (!Files.isDirectory(shardsDirectory)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(shardsDirectory)) {
+            return paths.map(path -> Ints.tryParse(path.getFileName().toString()))
+                    .filter(Objects::nonNull)
+                    .sorted()
+                    .toList();
+        }
     }
 
     public Path getLogDirectory() {

@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -43,10 +44,18 @@ public final class ShardHost implements AutoCloseable {
             ReplicationHost replication,
             ShardRouting routing,
             ClockDefinition clockDefinition) {
-        this(shardsDirectory, transport, replication, routing, clockDefinition, TimeSource.SYSTEM, ShardObserver.NONE);
+        this(
+                shardsDirectory,
+                transport,
+                replication,
+                routing,
+                clockDefinition,
+                TimeSource.SYSTEM,
+                ShardObserver.NONE,
+                MarketShard.RULES_VERSION);
     }
 
-    /** Creates a host with replaceable machine clocks, and an observer of every replica's entries. */
+    /** Creates a host with replaceable machine clocks and rules version, and an observer of every replica's entries. */
     public ShardHost(
             Path shardsDirectory,
             NodeTransport transport,
@@ -54,7 +63,8 @@ public final class ShardHost implements AutoCloseable {
             ShardRouting routing,
             ClockDefinition clockDefinition,
             TimeSource time,
-            ShardObserver observer) {
+            ShardObserver observer,
+            int rulesVersion) {
         this.shardsDirectory = shardsDirectory;
         this.transport = transport;
         this.replication = replication;
@@ -63,7 +73,7 @@ public final class ShardHost implements AutoCloseable {
         ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
                 1, new DefaultThreadFactory("sequencer", true), new ThreadPoolExecutor.DiscardPolicy());
         MessageRouter router = new MessageRouter(routing, this::send, time);
-        this.node = new NodeContext(routing, router, clock, clockExchange, time, scheduler, observer);
+        this.node = new NodeContext(routing, router, clock, clockExchange, time, scheduler, observer, rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
@@ -85,6 +95,10 @@ public final class ShardHost implements AutoCloseable {
         if (replica != null) {
             replica.close();
         }
+    }
+
+    public Path getShardsDirectory() {
+        return shardsDirectory;
     }
 
     public @Nullable ShardReplica findReplica(int shardId) {

@@ -141,7 +141,15 @@ public final class ShardLeader {
 
     private final class SequencerEnvironment implements Sequencer.Environment {
         @Override
+        public int getRulesVersion() {
+            return node.rulesVersion();
+        }
+
+        @Override
         public OptionalLong findMarketMillis() {
+            if (replica.isPaused()) {
+                return OptionalLong.empty();
+            }
             if (node.routing().isClockStarted() && node.clock().resume()) {
                 node.clockExchange().pollPeers();
             }

@@ -26,6 +26,9 @@ public interface ShardObserver {
     /** Receives a move, after the markets' last event on the source or before their first on the destination. */
     default void onMove(MoveRecord record) {}
 
+    /** The shard lost committed entries before this one, and has skipped {@code versionCount} quote versions. */
+    default void onRecovery(long versionCount) {}
+
     default void onSettled(SettlementRow row) {}
 
     default boolean acceptsPostings() {

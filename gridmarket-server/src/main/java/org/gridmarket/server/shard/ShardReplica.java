@@ -44,6 +44,7 @@ public final class ShardReplica {
     private volatile @Nullable ShardState state;
     private volatile @Nullable ShardLeader leader;
     private volatile boolean diverged;
+    private volatile boolean paused;
 
     ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
         this.shardId = shardId;
@@ -75,6 +76,15 @@ public final class ShardReplica {
     public long getMinRoutingVersion() {
         ShardState currentState = state;
         return currentState == null ? 0 : currentState.getMinRoutingVersion();
+    }
+
+    /** Sets whether this replica proposes no entries when it leads. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    boolean isPaused() {
+        return paused;
     }
 
     public ShardLoad getLoad() {
@@ -163,7 +173,8 @@ public final class ShardReplica {
         @Override
         public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
             long startNanos = System.nanoTime();
-            LogEntry entry = proposal == null ? EntryApplier.parseEntry(index, data) : proposal.entry;
+            LogEntry entry =
+                    proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
             try {
                 outcome = applyOrRecordFailure(index, term, entry);
@@ -214,6 +225,11 @@ public final class ShardReplica {
                 skippedInputs.save(directory.getSkippedInputsFile());
                 throw exception;
             }
+        }
+
+        @Override
+        public int getRulesVersion() {
+            return node.rulesVersion();
         }
 
         @Override

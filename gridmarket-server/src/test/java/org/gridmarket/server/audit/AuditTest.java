@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.replication.ReplicationOptions;
@@ -30,6 +31,7 @@ import org.gridmarket.server.history.History;
 import org.gridmarket.server.shard.ShardCluster;
 import org.gridmarket.server.shard.ShardDirectory;
 import org.gridmarket.server.shard.ShardObserver;
+import org.gridmarket.server.shard.ShardReplica;
 import org.gridmarket.server.shard.TestClient;
 import org.gridmarket.server.shard.TestGrid;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +90,57 @@ class AuditTest {
     }
 
     @Test
+    void upgradeExecutesNoEntryOfTheEarlierRules() throws IOException {
+        Path dataDirectory = directory.resolve("data");
+        try (ShardCluster cluster = new ShardCluster(dataDirectory)) {
+            pauseAndStopNodes(cluster);
+            startNodes(cluster, MarketShard.RULES_VERSION - 1);
+            TestClient client = TestClient.loadGrid(cluster);
+            submitForAllDevices(client, 1, 18_000);
+            pauseAndStopNodes(cluster);
+            MoreFiles.deleteRecursively(dataDirectory.resolve("c"));
+            startNodes(cluster, MarketShard.RULES_VERSION);
+            submitForAllDevices(client, 2, 17_000);
+            cluster.awaitHistory("c", FAR_SHARD);
+            cluster.takeSnapshots();
+            writeResults(client, directory.resolve("expected"));
+        }
+
+        AuditReport report = Audit.checkCluster(dataDirectory);
+        Replay.Summary summary = Replay.writeResults(dataDirectory, directory.resolve("replayed"));
+
+        assertThat(report.violations().listExamples()).isEmpty();
+        assertThat(report.totals().decisionCount()).isEqualTo(128);
+        assertThat(summary.recomputedFromMillis()).isPositive();
+        assertSameResults(directory.resolve("replayed"), directory.resolve("expected"));
+    }
+
+    @Test
+    void nodesAndAuditRefuseEntriesOfOtherRules() throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            pauseAndStopNodes(cluster);
+            startNodes(cluster, MarketShard.RULES_VERSION - 1);
+            TestClient client = TestClient.loadGrid(cluster);
+            ShardCluster.NODE_IDS.forEach(cluster::stopNode);
+            startNodes(cluster, MarketShard.RULES_VERSION);
+
+            awaitCondition()
+                    .until(() -> ShardCluster.NODE_IDS.stream()
+                            .anyMatch(nodeId -> cluster.getHost(nodeId)
+                                    .requireReplica(FAR_SHARD)
+                                    .getLog()
+                                    .getStatus()
+                                    .waitingFor()
+                                    .contains("start the release that wrote it")));
+
+            ShardCluster.NODE_IDS.forEach(cluster::stopNode);
+            startNodes(cluster, MarketShard.RULES_VERSION - 1);
+            assertThat(client.getQuoteVersion("far")).isPositive();
+        }
+        assertThatThrownBy(() -> Audit.checkCluster(directory)).hasMessageContaining("has rules version");
+    }
+
+    @Test
     void findsAChangedByteInOneHistory() throws IOException {
         copyRecordedRun();
         Path segment = findHistorySegment();
@@ -142,8 +195,7 @@ class AuditTest {
     /** Trades, and writes the result files from what the running cluster returns. */
     private static void runCluster(Path dataDirectory, ReplicationOptions options, Path outputDirectory)
             throws IOException {
-        try (ShardCluster cluster = new ShardCluster(dataDirectory, options, nodeId -> ShardObserver.NONE);
-                FillsWriter fills = new FillsWriter(outputDirectory)) {
+        try (ShardCluster cluster = new ShardCluster(dataDirectory, options, nodeId -> ShardObserver.NONE)) {
             TestClient client = TestClient.loadGrid(cluster);
             submitForAllDevices(client, 1, 18_000);
             cluster.takeSnapshots();
@@ -157,6 +209,42 @@ class AuditTest {
             awaitCondition()
                     .until(() ->
                             !client.getMarket("root").overview().changeStatus().isPending());
+            writeResults(client, outputDirectory);
+        }
+    }
+
+    private static void pauseAndStopNodes(ShardCluster cluster) {
+        for (int shardId : TestGrid.SHARD_IDS) {
+            cluster.getHost(cluster.awaitLeaderId(shardId))
+                    .requireLeader(shardId)
+                    .awaitFirstTick()
+                    .join();
+            List<ShardReplica> replicas = ShardCluster.NODE_IDS.stream()
+                    .map(nodeId -> cluster.getHost(nodeId).requireReplica(shardId))
+                    .toList();
+            replicas.forEach(replica -> replica.setPaused(true));
+            awaitCondition().ignoreExceptions().until(() -> {
+                replicas.forEach(replica -> replica.getLog().takeSnapshot().join());
+                return replicas.stream()
+                                .map(replica -> replica.getLog().getStatus())
+                                .flatMap(status -> Stream.of(status.snapshotIndex(), status.lastLogIndex()))
+                                .distinct()
+                                .count()
+                        == 1;
+            });
+        }
+        ShardCluster.NODE_IDS.forEach(cluster::stopNode);
+    }
+
+    private static void startNodes(ShardCluster cluster, int rulesVersion) throws IOException {
+        cluster.setRulesVersion(rulesVersion);
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            cluster.startNode(nodeId);
+        }
+    }
+
+    private static void writeResults(TestClient client, Path outputDirectory) {
+        try (FillsWriter fills = new FillsWriter(outputDirectory)) {
             client.advanceToSlot(TestGrid.SLOT_COUNT);
             FillSink sink = fills.createSink();
             List<SettlementRow> rows = new ArrayList<>();

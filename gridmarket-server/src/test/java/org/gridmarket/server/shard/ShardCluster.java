@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.awaitility.core.ConditionFactory;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.ReplicationOptions;
@@ -38,6 +39,7 @@ import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.clock.TimeSource;
 import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.server.grpc.EnrolmentGuard;
 import org.gridmarket.server.grpc.ShardServices;
 
 /** Three shard hosts in one process, with real sockets and disks, the placement of {@link TestGrid} and no control shard. */
@@ -50,6 +52,8 @@ public final class ShardCluster implements AutoCloseable {
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final Map<String, Node> nodesById = new ConcurrentHashMap<>();
     private final List<Runnable> cleanups = new ArrayList<>();
+
+    private int rulesVersion = MarketShard.RULES_VERSION;
 
     private record Node(NodeTransport transport, ReplicationHost replication, ShardHost host) {}
 
@@ -91,9 +95,15 @@ public final class ShardCluster implements AutoCloseable {
                 new TestRouting(),
                 new ClockDefinition(true, TestGrid.START_MILLIS, 1),
                 TimeSource.SYSTEM,
-                observers.apply(nodeId));
+                observers.apply(nodeId),
+                rulesVersion);
         TestGrid.SHARD_IDS.forEach(host::startReplica);
         nodesById.put(nodeId, new Node(transport, replication, host));
+    }
+
+    /** Sets the rules version of the nodes that start from now on. */
+    public void setRulesVersion(int rulesVersion) {
+        this.rulesVersion = rulesVersion;
     }
 
     public void stopNode(String nodeId) {
@@ -144,7 +154,7 @@ public final class ShardCluster implements AutoCloseable {
         String name = InProcessServerBuilder.generateName();
         Server server = InProcessServerBuilder.forName(name)
                 .directExecutor()
-                .addServices(ShardServices.create(getHost(nodeId)))
+                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE))
                 .intercept(new ServerInterceptor() {
                     @Override
                     public <I, O> ServerCall.Listener<I> interceptCall(

@@ -4,12 +4,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.client.Queries;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.Device;
 import org.gridmarket.server.http.Field;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Request;
@@ -48,26 +44,8 @@ final class OperatorRoutes {
     }
 
     private static CompletableFuture<Response> enrolDevices(Request request, GridClient client) {
-        Operation.EnrolDevices enrolment =
-                RequestBodies.readEnrolment(request.getPathId("marketId"), request.parseJsonBody());
-        return CompletableFuture.allOf(enrolment.devices().stream()
-                        .map(device -> checkNotEnrolledElsewhere(client.getQueries(), device))
-                        .toArray(CompletableFuture[]::new))
-                .thenCompose(checked -> applyOperation(client, enrolment));
-    }
-
-    /** A shard knows only its own devices, so it cannot reject an id that another shard has. */
-    private static CompletableFuture<Void> checkNotEnrolledElsewhere(Queries queries, Device device) {
-        return queries.getFeederId(device.id())
-                .exceptionallyCompose(failure -> Gateway.hasKind(failure, ClientException.Kind.NOT_FOUND)
-                        ? CompletableFuture.completedFuture(device.feederId())
-                        : CompletableFuture.failedFuture(failure))
-                .thenAccept(feederId -> {
-                    if (!feederId.equals(device.feederId())) {
-                        throw new InvalidInputException(
-                                "device '" + device.id() + "' is already enrolled on feeder '" + feederId + "'");
-                    }
-                });
+        return applyOperation(
+                client, RequestBodies.readEnrolment(request.getPathId("marketId"), request.parseJsonBody()));
     }
 
     private static CompletableFuture<Response> removeDevice(Request request, GridClient client) {

@@ -1,0 +1,144 @@
+package org.gridmarket.cli.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.ClusterBackup;
+import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterException;
+import org.gridmarket.server.launcher.ClusterMaintenance;
+import org.gridmarket.server.launcher.ClusterSpecification;
+import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.server.node.NodeBundle;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code cluster} commands for upgrades, backups and shards without a majority. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RecoveryCommands {
+    private RecoveryCommands() {}
+
+    @Command(name = "pause", description = "Stops trading and takes the final snapshots that an upgrade needs.")
+    static final class Pause extends MaintenanceAction {
+        @Override
+        String runMaintenance(ClusterMaintenance maintenance) throws InterruptedException {
+            maintenance.pauseCluster();
+            return "Every replica has a final snapshot. Stop all nodes and upgrade them, or run 'cluster resume'.";
+        }
+    }
+
+    @Command(name = "resume", description = "Resumes trading after 'cluster pause'.")
+    static final class Resume extends MaintenanceAction {
+        @Override
+        String runMaintenance(ClusterMaintenance maintenance) {
+            maintenance.resumeCluster();
+            return "Every reachable node has resumed.";
+        }
+    }
+
+    @Command(name = "backup", description = "Copies a running cluster's data while trading continues.")
+    static final class Backup extends MaintenanceAction {
+        @Option(names = "--output-directory", required = true, paramLabel = "B", description = "A new directory.")
+        private Path outputDirectory;
+
+        @Override
+        String runMaintenance(ClusterMaintenance maintenance) throws IOException {
+            return "Wrote " + new ClusterBackup(outputDirectory).writeBackup(maintenance) + " shards to "
+                    + outputDirectory;
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Creates a new cluster from a backup. Everything after the backup is lost.")
+    static final class Restore extends ClusterAction {
+        @Parameters(paramLabel = "BACKUP", description = "The directory from 'cluster backup'.")
+        private Path backupDirectory;
+
+        @Mixin
+        private ClusterCommand.HostOptions target;
+
+        @Mixin
+        private ClusterCommand.NetworkOptions network;
+
+        @Override
+        protected boolean execute(PrintWriter output) {
+            ClusterDirectory directory = new ClusterDirectory(target.outputDirectory);
+            try {
+                directory.createCluster(
+                        new ClusterSpecification(target.hosts, network.basePort, 0, ClockDefinition.UTC, network.tls),
+                        new ClusterBackup(backupDirectory));
+            } catch (IOException exception) {
+                throw new ClusterException("cannot restore " + backupDirectory + ": " + exception, exception);
+            }
+            ClusterCommand.printBundles(output, directory);
+            output.println("The new operator token is in " + directory.getClusterFilePath());
+            return true;
+        }
+    }
+
+    @Command(name = "override-gate", description = "Lets a restarted node rejoin without the report of a dead peer.")
+    static final class OverrideGate extends MaintenanceAction {
+        @Parameters(paramLabel = "NODE", description = "The id of the node that waits.")
+        private String nodeId;
+
+        @Option(names = "--disk-is-current", description = "Confirms that the node has the data that it last ran with.")
+        private boolean confirmed;
+
+        @Override
+        String runMaintenance(ClusterMaintenance maintenance) {
+            if (!confirmed) {
+                throw new InvalidInputException("an override loses acknowledged orders if " + nodeId
+                        + " has an old copy of its data; if it does not, add --disk-is-current");
+            }
+            List<String> results = maintenance.overrideRejoinGate(nodeId);
+            return results.isEmpty() ? "No replica on " + nodeId + " is waiting." : String.join("\n", results);
+        }
+    }
+
+    @Command(
+            name = "force-recovery",
+            description = "Makes a stopped node the only member of its shards, after both peers are lost.")
+    static final class ForceRecovery extends ClusterAction {
+        @Parameters(paramLabel = "BUNDLE", description = "The surviving node's directory.")
+        private Path bundleDirectory;
+
+        @Option(
+                names = "--accept-data-loss",
+                description = "Confirms that both peers are stopped. Without it, nothing changes.")
+        private boolean confirmed;
+
+        @Override
+        protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
+            DataDirectory data = new DataDirectory(NodeBundle.read(bundleDirectory));
+            Map<Integer, Long> lastIndexes = readLastIndexes(data);
+            lastIndexes.forEach((shardId, index) -> output.println("Shard " + shardId + " ends at entry " + index));
+            // Entry 1 is the membership that formatting writes.
+            if (lastIndexes.values().stream().allMatch(index -> index <= 1)) {
+                throw new InvalidInputException("bundle " + bundleDirectory + " has no data to recover from");
+            }
+            if (!confirmed) {
+                throw new InvalidInputException(
+                        "later entries, even acknowledged ones, would be lost; to proceed, add --accept-data-loss");
+            }
+            data.forceRecovery();
+            output.println("Start the node. Its peers or spares then copy its data.");
+            return true;
+        }
+
+        private static Map<Integer, Long> readLastIndexes(DataDirectory data) {
+            try {
+                return data.readLastIndexes();
+            } catch (IOException exception) {
+                throw new InvalidInputException(
+                        "the node must be stopped and its data intact: " + exception.getMessage(), exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package org.gridmarket.server.control;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.server.shard.ShardLeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the Raft membership of each shard that this node leads to its assignment. It keeps no durable state, so the
+ * next leader continues an interrupted change. Used on one thread.
+ */
+final class MembershipReconciler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MembershipReconciler.class);
+
+    private final ControlPeers peers;
+    private final ControlProposer proposer;
+    private final Map<Integer, RunningChange> changesByShardId = new HashMap<>();
+
+    /** @param complete whether the new membership is the whole target of {@code shard} */
+    private record RunningChange(ShardAssignment shard, boolean complete, CompletableFuture<Void> result) {}
+
+    MembershipReconciler(ControlPeers peers, ControlProposer proposer) {
+        this.peers = peers;
+        this.proposer = proposer;
+    }
+
+    /** Runs one step. It sends no message while the membership equals the assignment. */
+    void reconcileShard(ShardAssignment shard, ReplicatedLog<?> log) throws InterruptedException {
+        RunningChange change = changesByShardId.get(shard.getId());
+        if (change == null) {
+            startChangeIfNeeded(shard, log);
+        } else if (change.result().isDone()) {
+            changesByShardId.remove(shard.getId());
+            finishChange(change);
+        }
+    }
+
+    /** Gives a new shard the cluster's parameters, and then opens it to markets. */
+    void finishForming(ShardLeader leader) throws InterruptedException {
+        int shardId = leader.getReplica().getShardId();
+        MarketParameters parameters = proposer.readLatestView().getParameters();
+        OperationBatch batch = OperationBatch.newBuilder()
+                .addOperations(OperationCodec.encode(new Operation.Configure(parameters))
+                        .toByteString())
+                .build();
+        CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
+        try {
+            if (leader.offerOperations(batch, result) && result.get().getAppliedCount() == 1) {
+                proposer.updateState(view -> MembershipChanges.finishForming(view, shardId, parameters));
+            }
+        } catch (ExecutionException exception) {
+            LOGGER.warn("Cannot configure the new shard {}: {}", shardId, exception.getMessage());
+        }
+    }
+
+    private void startChangeIfNeeded(ShardAssignment shard, ReplicatedLog<?> log) throws InterruptedException {
+        ReplicaStatus status = log.getStatus();
+        Set<String> memberIds = Set.copyOf(status.members());
+        Set<String> targetIds = Set.copyOf(MembershipChanges.listTargetIds(shard));
+        if (status.state() != ReplicaStatus.State.LEADER
+                || (memberIds.equals(targetIds) && shard.getRetiringNodeIdsCount() == 0)) {
+            return;
+        }
+        Set<String> readyIds = targetIds.stream()
+                .filter(nodeId -> memberIds.contains(nodeId)
+                        || StatusReports.findReplica(peers.fetchStatus(nodeId), shard.getId())
+                                .isPresent())
+                .collect(Collectors.toSet());
+        boolean complete = readyIds.equals(targetIds);
+        // After a forced recovery the group has one member, and a second copy should not wait for the third.
+        boolean grows = readyIds.containsAll(memberIds) && readyIds.size() > memberIds.size();
+        // An outdated assignment, or a read from an earlier term, could undo another leader's change.
+        if ((complete || grows)
+                && proposer.readLatestView().getShard(shard.getId()).equals(shard)
+                && log.getStatus().term() == status.term()) {
+            LOGGER.info("Changing the members of shard {} from {} to {}", shard.getId(), memberIds, readyIds);
+            changesByShardId.put(shard.getId(), new RunningChange(shard, complete, log.changeMembers(readyIds)));
+        }
+    }
+
+    private void finishChange(RunningChange change) throws InterruptedException {
+        try {
+            change.result().get();
+            if (change.complete()) {
+                proposer.updateState(view -> MembershipChanges.finishReplacement(view, change.shard()));
+            }
+        } catch (ExecutionException exception) {
+            LOGGER.warn(
+                    "The membership change of shard {} will be repeated: {}",
+                    change.shard().getId(),
+                    exception.getMessage());
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package org.gridmarket.server.launcher;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.client.Futures;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.ExportRead;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.SnapshotSupplier;
+import org.gridmarket.server.control.ControlStateFile;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.server.security.PrivateFiles;
+import org.gridmarket.server.security.Tokens;
+import org.gridmarket.server.shard.ShardDirectory;
+
+/**
+ * A backup directory: one snapshot of each shard, with its event history and log archive, and the control state. That is
+ * written last, so an interrupted backup cannot be restored.
+ */
+public record ClusterBackup(Path directory) {
+    private static final String STATE_FILE_NAME = "control-state.bin";
+    private static final String OWNER_ID = "backup";
+
+    private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export)
+            implements SnapshotSupplier {
+        @Override
+        public ByteString getManifest() {
+            return export.getData();
+        }
+
+        @Override
+        public ByteString readChunk(int fileIndex, long offsetBytes) {
+            ExportRead.Builder read = ExportRead.newBuilder()
+                    .setExportId(export.getExportId())
+                    .setFileIndex(fileIndex)
+                    .setOffsetBytes(offsetBytes);
+            return Futures.await(
+                            cluster.callNode(nodeId, NodeRequest.newBuilder().setReadExport(read)))
+                    .getData();
+        }
+
+        void closeExport() {
+            Futures.await(cluster.callNode(nodeId, NodeRequest.newBuilder().setCloseExportId(export.getExportId())));
+        }
+    }
+
+    /** Copies a running cluster, and returns the shard count. The copy has everything acknowledged before the call. */
+    public int writeBackup(ClusterMaintenance cluster) throws IOException {
+        if (Files.exists(directory)) {
+            throw new InvalidInputException("output directory " + directory + " already exists");
+        }
+        ControlState before = cluster.readState();
+        if (before.getLoad().getPhase() != Load.Phase.LOADED) {
+            throw new InvalidInputException("the cluster's load has not finished");
+        }
+        Map<Integer, RemoteSnapshot> snapshots = exportSnapshots(cluster);
+        ControlState state = cluster.readState();
+        // A market that moved between two snapshots would be in both or in neither.
+        if (!state.getMarketsList().equals(before.getMarketsList())
+                || state.getMarketsList().stream()
+                        .anyMatch(market -> market.getMove().getRunning())
+                || !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
+            snapshots.values().forEach(RemoteSnapshot::closeExport);
+            throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
+        }
+        PrivateFiles.createDirectories(directory);
+        for (Map.Entry<Integer, RemoteSnapshot> entry : snapshots.entrySet()) {
+            ReplicaDirectories.importSnapshot(getLogDirectory(entry.getKey()), OWNER_ID, entry.getValue());
+            entry.getValue().closeExport();
+        }
+        ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
+        return snapshots.size();
+    }
+
+    Path getShardsDirectory() {
+        return directory.resolve(ShardDirectory.PARENT_NAME);
+    }
+
+    /** Returns the stored state with the identity, the nodes and the operator token of {@code newCluster}. */
+    ControlState mergeState(ControlState newCluster) {
+        ControlState stored = readState();
+        int shardCount = stored.getShardsCount() - 1;
+        if (newCluster.getMembersCount() < shardCount) {
+            throw new InvalidInputException("the backup has " + shardCount + " shards, so it needs at least "
+                    + shardCount + " hosts, not " + newCluster.getMembersCount());
+        }
+        List<String> nodeIds =
+                newCluster.getMembersList().stream().map(Member::getId).toList();
+        return stored.toBuilder()
+                .setClusterId(newCluster.getClusterId())
+                .setVersion(stored.getVersion() + 1)
+                .clearRemovedMemberIds()
+                .clearMembers()
+                .addAllMembers(newCluster.getMembersList())
+                .clearShards()
+                .addAllShards(CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount))
+                .clearTokens()
+                .addAllTokens(newCluster.getTokensList())
+                .addAllTokens(stored.getTokensList().stream()
+                        .filter(token -> !token.getScope().getName().equals(Tokens.INITIAL_TOKEN_NAME))
+                        .toList())
+                .build();
+    }
+
+    private ControlState readState() {
+        try {
+            return ControlStateFile.readState(directory.resolve(STATE_FILE_NAME));
+        } catch (IOException exception) {
+            throw new InvalidInputException(
+                    "directory " + directory + " holds no complete backup: " + exception, exception);
+        }
+    }
+
+    private Path getLogDirectory(int shardId) {
+        return ShardDirectory.of(getShardsDirectory(), shardId).getLogDirectory();
+    }
+
+    /** Starts all snapshots at once, so that the shards' states are close in time. */
+    private static Map<Integer, RemoteSnapshot> exportSnapshots(ClusterMaintenance cluster) {
+        Map<Integer, CompletableFuture<RemoteSnapshot>> requests = new TreeMap<>();
+        for (ShardStatus shard : cluster.readStatus().getShardsList()) {
+            int shardId = shard.getAssignment().getId();
+            String leaderId = shard.getLeaderNodeId();
+            if (leaderId.isEmpty()) {
+                throw new ClusterException("shard " + shardId + " has no leader");
+            }
+            if (shardId != CellLayout.CONTROL_SHARD_ID) {
+                requests.put(
+                        shardId,
+                        cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
+                                .thenApply(export -> new RemoteSnapshot(cluster, leaderId, export)));
+            }
+        }
+        Map<Integer, RemoteSnapshot> snapshots = new TreeMap<>();
+        requests.forEach((shardId, request) -> snapshots.put(shardId, Futures.await(request)));
+        return snapshots;
+    }
+}

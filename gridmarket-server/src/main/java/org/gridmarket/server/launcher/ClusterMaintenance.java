@@ -1,0 +1,167 @@
+package org.gridmarket.server.launcher;
+
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.AddNodesRequest;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.GetControlStateRequest;
+import org.gridmarket.protocol.control.MaintenanceGrpc;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeReference;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.server.security.PrivateFiles;
+
+/** An operator's side of the {@code Maintenance} service. The methods block. */
+public final class ClusterMaintenance {
+    private final GridClient client;
+    private final ClusterMonitor monitor;
+
+    public ClusterMaintenance(GridClient client) {
+        this(client, () -> {});
+    }
+
+    /** @param failureCheck runs during each wait, and ends it by throwing */
+    ClusterMaintenance(GridClient client, Runnable failureCheck) {
+        this.client = client;
+        monitor = new ClusterMonitor(client, failureCheck);
+    }
+
+    public ControlState readState() {
+        return callMethod(MaintenanceGrpc.getGetControlStateMethod(), GetControlStateRequest.getDefaultInstance());
+    }
+
+    /** Writes a bundle for each host, and makes the nodes members. The caller starts them. */
+    public List<Member> addNodes(ClusterDirectory directory, List<String> hosts, int basePort, boolean formsCells)
+            throws IOException {
+        ControlState state = readState();
+        List<Member> members = directory.createBundles(state, hosts, basePort);
+        try {
+            callMethod(
+                    MaintenanceGrpc.getAddNodesMethod(),
+                    AddNodesRequest.newBuilder()
+                            .addAllMembers(members)
+                            .setFormCells(formsCells)
+                            .build());
+        } catch (InvalidInputException refusal) {
+            for (Member member : members) {
+                PrivateFiles.deleteRecursively(directory.getBundleDirectory(member.getId()));
+            }
+            throw refusal;
+        }
+        directory.updateMembership(readState());
+        return members;
+    }
+
+    /** Moves a node's replicas to a spare. The move continues if this call is interrupted. */
+    public void drainNode(String nodeId) throws InterruptedException {
+        callMethod(
+                MaintenanceGrpc.getDrainNodeMethod(),
+                NodeReference.newBuilder().setNodeId(nodeId).build());
+        monitor.awaitStatus(status -> status.getShardsList().stream()
+                .map(ShardStatus::getAssignment)
+                .filter(shard -> shard.getReplicaNodeIdsList().contains(nodeId))
+                .map(shard -> nodeId + " still holds shard " + shard.getId())
+                .toList());
+    }
+
+    public void removeNode(ClusterDirectory directory, String nodeId) throws IOException {
+        callMethod(
+                MaintenanceGrpc.getRemoveNodeMethod(),
+                NodeReference.newBuilder().setNodeId(nodeId).build());
+        directory.updateMembership(readState());
+    }
+
+    public void setReplacementDelay(int seconds) {
+        callMethod(
+                MaintenanceGrpc.getSetReplacementDelayMethod(),
+                ReplacementDelay.newBuilder().setSeconds(seconds).build());
+    }
+
+    /** Returns one line for each of the node's replicas that was waiting. */
+    public List<String> overrideRejoinGate(String nodeId) {
+        return Futures.await(callNode(nodeId, NodeRequest.newBuilder().setOverrideRejoinGate(true)))
+                .getResultsList();
+    }
+
+    /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. */
+    public void pauseCluster() throws InterruptedException {
+        List<String> problems = setPaused(true);
+        if (!problems.isEmpty()) {
+            throw new ClusterException("the cluster cannot pause while " + problems.get(0));
+        }
+        monitor.awaitStatus(ClusterMaintenance::listMissingSnapshots);
+    }
+
+    public void resumeCluster() {
+        setPaused(false);
+    }
+
+    CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
+        return client.callAnyNode(
+                MaintenanceGrpc.getCallNodeMethod(), request.setNodeId(nodeId).build());
+    }
+
+    ClusterStatus readStatus() {
+        return Futures.await(ClusterMonitor.requestStatus(client));
+    }
+
+    /** Pauses nothing unless every shard is complete, and returns the reasons. */
+    private List<String> setPaused(boolean paused) {
+        ClusterStatus status = readStatus();
+        List<String> problems = status.getShardsList().stream()
+                .flatMap(shard -> shard.getProblemsList().stream())
+                .toList();
+        if (!paused || problems.isEmpty()) {
+            status.getNodesList().stream()
+                    .filter(NodeStatus::getReachable)
+                    .map(node -> callNode(
+                            node.getMember().getId(), NodeRequest.newBuilder().setSetPaused(paused)))
+                    .toList()
+                    .forEach(Futures::await);
+        }
+        return problems;
+    }
+
+    private static List<String> listMissingSnapshots(ClusterStatus status) {
+        Map<Integer, List<ReplicaReport>> reportsByShardId = status.getNodesList().stream()
+                .filter(NodeStatus::getPaused)
+                .flatMap(node -> node.getReplicasList().stream())
+                .collect(Collectors.groupingBy(ReplicaReport::getShardId));
+        List<String> problems = new ArrayList<>();
+        for (ShardStatus shard : status.getShardsList()) {
+            int shardId = shard.getAssignment().getId();
+            List<ReplicaReport> reports = reportsByShardId.getOrDefault(shardId, List.of());
+            long lastIndex = reports.stream()
+                    .mapToLong(ReplicaReport::getLastLogIndex)
+                    .max()
+                    .orElse(0);
+            long currentCount = reports.stream()
+                    .filter(report -> report.getSnapshotIndex() == lastIndex)
+                    .count();
+            if (shardId != CellLayout.CONTROL_SHARD_ID
+                    && currentCount < shard.getAssignment().getReplicaNodeIdsCount()) {
+                problems.add("shard " + shardId + " has a final snapshot on only " + currentCount + " replicas");
+            }
+        }
+        return problems;
+    }
+
+    private <Q, R> R callMethod(MethodDescriptor<Q, R> method, Q request) {
+        return Futures.await(client.callAnyNode(method, request));
+    }
+}

@@ -1,0 +1,126 @@
+package org.gridmarket.server.maintenance;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.control.DeviceSearch;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.grpc.EnrolmentGuard;
+import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.server.shard.ShardView;
+
+/**
+ * Makes enrolment atomic across shards, without a global index. A leader reserves the ids in memory, asks every other
+ * shard's leader for them, and keeps the reservation until its entry is applied. Of two concurrent enrolments at least
+ * one therefore sees the other. A reservation need not survive its leader: the next leader answers only after it has
+ * applied every earlier entry that can still commit.
+ */
+final class DeviceReservations implements EnrolmentGuard {
+    private final Supplier<ControlView> views;
+    private final Function<NodeRequest, CompletableFuture<NodeResponse>> sender;
+    private final Executor executor;
+    private final Multiset<Reservation> reservations = ConcurrentHashMultiset.create();
+
+    private record Reservation(int shardId, String deviceId) {}
+
+    DeviceReservations(
+            Supplier<ControlView> views,
+            Function<NodeRequest, CompletableFuture<NodeResponse>> sender,
+            Executor executor) {
+        this.views = views;
+        this.sender = sender;
+        this.executor = executor;
+    }
+
+    @Override
+    public CompletableFuture<ApplyOperationsResponse> runExclusively(
+            int shardId,
+            List<String> deviceIds,
+            Function<Map<String, String>, CompletableFuture<ApplyOperationsResponse>> enrolment) {
+        ControlView view = views.get();
+        // A load has checked its whole device list, and would cost a lookup for each device on each shard.
+        if (deviceIds.isEmpty() || view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
+            return enrolment.apply(Map.of());
+        }
+        List<Reservation> reserved = deviceIds.stream()
+                .map(deviceId -> new Reservation(shardId, deviceId))
+                .toList();
+        reservations.addAll(reserved);
+        List<CompletableFuture<NodeResponse>> responses = view.getMarketShardIds().stream()
+                .filter(otherId -> otherId != shardId)
+                .map(otherId -> askLeader(
+                        view.getReplicaNodeIds(otherId),
+                        DeviceSearch.newBuilder()
+                                .setShardId(otherId)
+                                .addAllDeviceIds(deviceIds)
+                                .build()))
+                .toList();
+        return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
+                .thenCompose(answered -> enrolment.apply(mergeResponses(view, responses)))
+                .whenComplete((response, failure) -> reserved.forEach(reservations::remove));
+    }
+
+    /** Reads the reservations before the state, because an id leaves the first only after it has entered the second. */
+    CompletableFuture<NodeResponse> findDevices(ShardLeader leader, List<String> deviceIds) {
+        int shardId = leader.getReplica().getShardId();
+        boolean reserved = deviceIds.stream().anyMatch(id -> reservations.contains(new Reservation(shardId, id)));
+        return leader.getReplica()
+                .getLog()
+                .requestReadBarrier()
+                .thenApplyAsync(
+                        index -> {
+                            // A follower passes a read barrier too, but does not know the new leader's reservations.
+                            boolean unsettled = reserved
+                                    || !leader.equals(leader.getReplica().findLeader());
+                            return leader.getState().query(view -> describeDevices(view, deviceIds, unsettled));
+                        },
+                        executor);
+    }
+
+    private static NodeResponse describeDevices(ShardView view, List<String> deviceIds, boolean unsettled) {
+        NodeResponse.Builder response = NodeResponse.newBuilder()
+                .setUnsettled(unsettled || view.handoff().isFrozen());
+        for (String deviceId : deviceIds) {
+            DeviceDetail detail = view.queries().findDevice(deviceId);
+            if (detail != null) {
+                response.putFeederIdsByDeviceId(deviceId, detail.device().feederId());
+            }
+        }
+        return response.build();
+    }
+
+    private CompletableFuture<NodeResponse> askLeader(List<String> nodeIds, DeviceSearch search) {
+        CompletableFuture<NodeResponse> response = sender.apply(NodeRequest.newBuilder()
+                .setNodeId(nodeIds.get(0))
+                .setFindDevices(search)
+                .build());
+        return nodeIds.size() == 1
+                ? response
+                : response.exceptionallyCompose(failure -> askLeader(nodeIds.subList(1, nodeIds.size()), search));
+    }
+
+    private Map<String, String> mergeResponses(ControlView view, List<CompletableFuture<NodeResponse>> responses) {
+        Map<String, String> feederIdsByDeviceId = new HashMap<>();
+        for (CompletableFuture<NodeResponse> response : responses) {
+            if (response.join().getUnsettled() || views.get().getVersion() != view.getVersion()) {
+                throw Status.UNAVAILABLE
+                        .withDescription("another shard is enrolling one of the devices, or markets are moving")
+                        .asRuntimeException();
+            }
+            feederIdsByDeviceId.putAll(response.join().getFeederIdsByDeviceIdMap());
+        }
+        return feederIdsByDeviceId;
+    }
+}

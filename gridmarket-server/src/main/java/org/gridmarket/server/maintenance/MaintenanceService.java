@@ -1,0 +1,104 @@
+package org.gridmarket.server.maintenance;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import org.gridmarket.protocol.control.AddNodesRequest;
+import org.gridmarket.protocol.control.ChangeResponse;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.GetControlStateRequest;
+import org.gridmarket.protocol.control.MaintenanceGrpc;
+import org.gridmarket.protocol.control.NodeReference;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.server.control.ControlPlane;
+import org.gridmarket.server.control.ControlProposer;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.control.MembershipChanges;
+import org.gridmarket.server.grpc.CallExecutors;
+import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.server.grpc.Statuses;
+
+/** The {@code Maintenance} gRPC service. */
+public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase implements AutoCloseable {
+    private final ControlPlane control;
+    private final ControlProposer proposer;
+    private final NodeRequests nodes;
+    private final ExecutorService executor = CallExecutors.createExecutor("maintenance-call", 1);
+
+    private interface BlockingCall {
+        ControlView run() throws InterruptedException;
+    }
+
+    public MaintenanceService(ControlPlane control, NodeRequests nodes) {
+        this.control = control;
+        this.nodes = nodes;
+        proposer = control.createProposer();
+    }
+
+    @Override
+    public void getControlState(GetControlStateRequest request, StreamObserver<ControlState> observer) {
+        Statuses.respond(observer, () -> runCall(proposer::readLatestView).thenApply(ControlView::getState));
+    }
+
+    @Override
+    public void addNodes(AddNodesRequest request, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> proposer.updateState(view -> MembershipChanges.addNodes(view, request)));
+    }
+
+    @Override
+    public void drainNode(NodeReference node, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> control.replaceNode(node.getNodeId()));
+    }
+
+    @Override
+    public void removeNode(NodeReference node, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> proposer.updateState(view -> MembershipChanges.removeNode(view, node.getNodeId())));
+    }
+
+    @Override
+    public void setReplacementDelay(ReplacementDelay delay, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> proposer.updateState(view -> MembershipChanges.setReplacementDelay(view, delay)));
+    }
+
+    @Override
+    public void callNode(NodeRequest request, StreamObserver<NodeResponse> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            MembershipChanges.requireMember(control.getView(), request.getNodeId());
+            return nodes.sendRequest(request);
+        });
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void runChange(StreamObserver<ChangeResponse> observer, BlockingCall call) {
+        Statuses.respond(
+                observer,
+                () -> runCall(call)
+                        .thenApply(view -> ChangeResponse.newBuilder()
+                                .setControlVersion(view.getVersion())
+                                .build()));
+    }
+
+    private CompletableFuture<ControlView> runCall(BlockingCall call) {
+        Caller.getCurrent().requireOperator();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return call.run();
+                    } catch (InterruptedException exception) {
+                        Thread.currentThread().interrupt();
+                        throw Status.UNAVAILABLE
+                                .withDescription("the node is shutting down")
+                                .asRuntimeException();
+                    }
+                },
+                executor);
+    }
+}

@@ -1,0 +1,164 @@
+package org.gridmarket.server.maintenance;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.DeviceSearch;
+import org.gridmarket.protocol.control.ExportRead;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.SnapshotExport;
+import org.gridmarket.replication.transport.ChannelType;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.server.control.ControlPlane;
+import org.gridmarket.server.grpc.CallExecutors;
+import org.gridmarket.server.grpc.EnrolmentGuard;
+import org.gridmarket.server.shard.ShardHost;
+
+/** Both ends of a {@link NodeRequest}. A request to the node itself bypasses the transport. */
+public final class NodeRequests implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Releases the snapshot of an abandoned backup. The files of later shards wait while earlier ones are copied. */
+    private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofHours(6);
+
+    private static final int MAX_EXPORT_COUNT = 16;
+    private static final int THREAD_COUNT = 4;
+
+    private final NodeTransport transport;
+    private final ControlPlane control;
+    private final ShardHost shards;
+    private final DeviceReservations reservations;
+    private final ExecutorService executor = CallExecutors.createExecutor("node-request", THREAD_COUNT);
+    private final Cache<String, SnapshotExport> exportsById = CacheBuilder.newBuilder()
+            .maximumSize(MAX_EXPORT_COUNT)
+            .expireAfterAccess(EXPORT_IDLE_TIMEOUT)
+            .<String, SnapshotExport>removalListener(
+                    removal -> Objects.requireNonNull(removal.getValue()).close())
+            .build();
+
+    public NodeRequests(NodeTransport transport, ControlPlane control, ShardHost shards) {
+        this.transport = transport;
+        this.control = control;
+        this.shards = shards;
+        reservations = new DeviceReservations(control::getView, this::sendRequest, executor);
+        transport.setRequestHandler(
+                ChannelType.MAINTENANCE,
+                (senderId, payload) ->
+                        handleRequest(NodeRequest.parseFrom(payload)).thenApply(NodeResponse::toByteString));
+    }
+
+    public EnrolmentGuard getEnrolmentGuard() {
+        return reservations;
+    }
+
+    /** Fails with {@code UNAVAILABLE} if the node is unreachable or cannot serve the request now. */
+    CompletableFuture<NodeResponse> sendRequest(NodeRequest request) {
+        CompletableFuture<NodeResponse> response = request.getNodeId().equals(transport.getNodeId())
+                ? handleRequest(request)
+                : transport
+                        .sendRequest(
+                                request.getNodeId(), ChannelType.MAINTENANCE, request.toByteString(), REQUEST_TIMEOUT)
+                        .thenApply(NodeRequests::parseResponse);
+        return response.exceptionally(failure -> {
+            throw Status.UNAVAILABLE
+                    .withDescription(request.getNodeId() + ": "
+                            + Throwables.getRootCause(failure).getMessage())
+                    .asRuntimeException();
+        });
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private CompletableFuture<NodeResponse> handleRequest(NodeRequest request) {
+        return CompletableFuture.completedFuture(request).thenComposeAsync(this::dispatchRequest, executor);
+    }
+
+    private CompletableFuture<NodeResponse> dispatchRequest(NodeRequest request) {
+        NodeResponse.Builder response = NodeResponse.newBuilder();
+        switch (request.getKindCase()) {
+            case EXPORT_SHARD_ID -> {
+                return exportSnapshot(
+                        shards.requireReplica(request.getExportShardId()).getLog());
+            }
+            case FIND_DEVICES -> {
+                DeviceSearch search = request.getFindDevices();
+                return reservations.findDevices(shards.requireLeader(search.getShardId()), search.getDeviceIdsList());
+            }
+            case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
+            case SET_PAUSED -> control.setPaused(request.getSetPaused());
+            case READ_EXPORT -> response.setData(readChunk(request.getReadExport()));
+            case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());
+            case KIND_NOT_SET -> throw new InvalidInputException("the node request has no known kind");
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    /** The read barrier makes the snapshot include every entry that was committed before the request. */
+    private CompletableFuture<NodeResponse> exportSnapshot(ReplicatedLog<?> log) {
+        return log.requestReadBarrier()
+                .thenCompose(index -> log.getStatus().snapshotIndex() >= index
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : log.takeSnapshot())
+                .thenCompose(taken -> log.exportSnapshot())
+                .thenApply(export -> {
+                    String exportId = UUID.randomUUID().toString();
+                    exportsById.put(exportId, export);
+                    return NodeResponse.newBuilder()
+                            .setExportId(exportId)
+                            .setData(export.getManifest())
+                            .build();
+                });
+    }
+
+    private ByteString readChunk(ExportRead read) {
+        SnapshotExport export = exportsById.getIfPresent(read.getExportId());
+        if (export == null) {
+            throw new InvalidInputException("export " + read.getExportId() + " has expired");
+        }
+        try {
+            return export.readChunk(read.getFileIndex(), read.getOffsetBytes());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static void overrideGate(ReplicatedLog<?> log, NodeResponse.Builder response) {
+        ReplicaStatus status = log.getStatus();
+        if (status.state() != ReplicaStatus.State.PROBING && status.state() != ReplicaStatus.State.CATCHING_UP) {
+            return;
+        }
+        // Entry 1 is the membership that formatting writes.
+        if (status.lastLogIndex() <= 1) {
+            response.addResults(status.groupId() + ": not overridden, because this replica has no data");
+        } else {
+            log.overrideRejoinGate();
+            response.addResults(status.groupId() + ": no longer waits for " + status.waitingFor());
+        }
+    }
+
+    private static NodeResponse parseResponse(ByteString payload) {
+        try {
+            return NodeResponse.parseFrom(payload);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new CompletionException(exception);
+        }
+    }
+}

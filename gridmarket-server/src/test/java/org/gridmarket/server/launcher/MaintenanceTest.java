@@ -1,0 +1,222 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
+import static org.gridmarket.server.shard.ShardCluster.awaitCondition;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.audit.Audit;
+import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.server.security.PrivateFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class MaintenanceTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void spareReplacesADeadNodeWhichCleansUpAndTakesOverADrainedOne() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            placeOrder(client, "first");
+            maintenance.setReplacementDelay(1);
+            cluster.stopNode("node-1");
+            awaitCondition()
+                    .until(() -> new ControlView(maintenance.readState())
+                            .listShardsOfNode("node-1")
+                            .isEmpty());
+            placeOrder(client, "second");
+            assertThatThrownBy(() -> maintenance.drainNode("node-4")).hasMessageContaining("no spare node is up");
+
+            cluster.startNode("node-1");
+            Path data = directory.resolve("nodes/node-1/data");
+            awaitCondition()
+                    .untilAsserted(() -> assertThat(data.resolve("shards")).isEmptyDirectory());
+            assertThat(data.resolve("control/log")).doesNotExist();
+            cluster.awaitHealthy();
+
+            ClusterDirectory files = new ClusterDirectory(directory);
+            assertThatThrownBy(() -> maintenance.removeNode(files, "node-4")).hasMessageContaining("drain it first");
+            maintenance.drainNode("node-4");
+            maintenance.removeNode(files, "node-4");
+            cluster.stopNode("node-4");
+
+            assertThat(cluster.awaitHealthy().getNodesCount()).isEqualTo(3);
+            assertThat(listOrderIds(client)).containsExactlyInAnyOrder("first", "second");
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void newCellJoinsWithRenewedCertificatesAndTheCurrentParameters() throws Exception {
+        LocalClusterOptions options =
+                TestClusters.createOptions(directory).withTls(true).withBasePort(LoopbackPorts.findFreeRange(18));
+        try (LocalCluster cluster = LocalCluster.start(options, SCENARIO);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            client.callAnyNode(
+                            ControlGrpc.getSetParametersMethod(),
+                            Parameters.newBuilder()
+                                    .putValues(Parameter.GATE_SECONDS.getKey(), 77)
+                                    .build())
+                    .join();
+            files.renewCertificates(false);
+            assertThatThrownBy(() -> maintenance.addNodes(files, List.of(LoopbackPorts.HOST), 0, true))
+                    .hasMessageContaining("multiple of 3");
+            assertThat(files.getBundleDirectory("node-4")).doesNotExist();
+
+            maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), 0, true);
+
+            assertThat(client.getQueries().listMarkets().join()).hasSize(5);
+            try (LocalCluster newNodes = new LocalCluster(options)) {
+                for (String nodeId : List.of("node-4", "node-5", "node-6")) {
+                    newNodes.startNode(nodeId);
+                }
+                assertThat(newNodes.awaitHealthy().getShardsCount()).isEqualTo(7);
+                assertThat(client.getQueries().getRoutingTable().join().shards())
+                        .hasSize(6);
+                assertThat(client.getQueries().getShard(6).join().parameters().get(Parameter.GATE_SECONDS))
+                        .isEqualTo(77);
+            }
+        }
+    }
+
+    @Test
+    void overrideAndForcedRecoveryResumeAShardWithoutAMajority() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.setReplacementDelay(0);
+            placeOrder(client, "first");
+            cluster.stopNode("node-3");
+            cluster.stopNode("node-2");
+            cluster.startNode("node-2");
+            awaitCondition()
+                    .until(() -> ClusterMonitor.listProblems(maintenance.readStatus()).stream()
+                                    .filter(problem -> problem.contains("node-2 waits for rejoin reports"))
+                                    .count()
+                            == 4);
+
+            assertThat(maintenance.overrideRejoinGate("node-2")).hasSize(4);
+            placeOrder(client, "second");
+
+            cluster.stopNode("node-2");
+            cluster.stopNode("node-1");
+            new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+            cluster.startNode("node-1");
+            maintenance.readState();
+            cluster.startNode("node-3");
+            awaitCondition().until(() -> maintenance.readStatus().getNodes(2).getServing());
+            maintenance.setReplacementDelay(1);
+            awaitCondition()
+                    .until(() -> ClusterMonitor.listProblems(maintenance.readStatus())
+                            .equals(List.of("node-2 is unreachable")));
+            placeOrder(client, "third");
+
+            assertThat(listOrderIds(client)).containsExactlyInAnyOrder("first", "second", "third");
+            assertThat(maintenance.readState().getVersion()).isGreaterThan(1L << Integer.SIZE);
+        }
+        PrivateFiles.deleteRecursively(directory.resolve("nodes/node-2"));
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void restoredClusterHasTheBackupsOrdersAndNewQuoteVersions() throws Exception {
+        ClusterBackup backup = new ClusterBackup(directory.resolve("backup"));
+        long lostQuoteVersion;
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("old"), 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            placeOrder(client, "kept");
+            backup.writeBackup(new ClusterMaintenance(client));
+            placeOrder(client, "lost");
+            lostQuoteVersion = client.getQueries().getQuote("north-1").join().version();
+            GridClient reader = TestClusters.createToken(
+                    client, TokenScope.newBuilder().setName("reader").setRole(TokenScope.Role.READ_ONLY));
+            assertThatThrownBy(() -> new ClusterMaintenance(reader).readState()).isInstanceOf(ClientException.class);
+            assertThatThrownBy(() -> new ClusterMaintenance(reader).pauseCluster())
+                    .isInstanceOf(ClientException.class);
+        }
+        Path restored = directory.resolve("restored");
+        ClusterSpecification specification = new ClusterSpecification(
+                Collections.nCopies(3, LoopbackPorts.HOST),
+                LoopbackPorts.findFreeRange(9),
+                0,
+                TestClusters.CLOCK,
+                false);
+        assertThatThrownBy(
+                        () -> new ClusterDirectory(restored).createCluster(specification, new ClusterBackup(directory)))
+                .hasMessageContaining("no complete backup");
+
+        new ClusterDirectory(restored).createCluster(specification, backup);
+
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored), null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            placeOrder(client, "new");
+            assertThat(listOrderIds(client)).containsExactlyInAnyOrder("kept", "new");
+            assertThat(client.getQueries().getQuote("north-1").join().version())
+                    .isGreaterThan(lostQuoteVersion + 1_000_000);
+            new ClusterMaintenance(client).pauseCluster();
+        }
+        assertThat(Audit.checkCluster(restored).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void concurrentEnrolmentsOfOneIdSucceedOnOneShardOnly() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            RoutingTable table = client.getQueries().getRoutingTable().join();
+            assertThat(table.getShardId("north-1")).isNotEqualTo(table.getShardId("south-1"));
+            for (int index = 0; index < 10; index++) {
+                String deviceId = "new-" + index;
+                List<CompletableFuture<String>> results = Stream.of("north-1", "south-1")
+                        .map(feederId -> new Operation.EnrolDevices(
+                                feederId,
+                                List.of(new Device(deviceId, feederId + deviceId, feederId, DeviceKind.EV, 7000, 0))))
+                        .map(enrolment -> client.getOperations()
+                                .apply(enrolment)
+                                .handle((applied, failure) -> failure == null ? "enrolled" : failure.getMessage()))
+                        .toList();
+
+                assertThat(results)
+                        .map(CompletableFuture::join)
+                        .containsOnlyOnce("enrolled")
+                        .anyMatch(result -> result.contains("is already enrolled on feeder"));
+            }
+        }
+    }
+
+    /** Also waits for the fill, which shows that the market sells. */
+    private static void placeOrder(GridClient client, String orderId) {
+        TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", orderId));
+        awaitCondition()
+                .until(() -> client.getQueries().getDevice("ev-1").join().orders().stream()
+                        .noneMatch(order -> order.schedule().isEmpty()));
+    }
+
+    private static List<String> listOrderIds(GridClient client) {
+        return client.getQueries().getDevice("ev-1").join().orders().stream()
+                .map(order -> order.orderId())
+                .toList();
+    }
+}
