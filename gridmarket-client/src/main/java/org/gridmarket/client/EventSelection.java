@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
  *
  * @param positionsByShardId the history position from which each listed shard delivers
  * @param fromStart whether any other shard delivers from its first event, or from its next
- * @param feederIds the feeders of interest; empty means all
+ * @param feederIds the feeders of interest, on whichever shard they are
  * @param wholeShards selects the shards whose events are all of interest, whatever their feeder
  */
 public record EventSelection(
@@ -23,8 +23,9 @@ public record EventSelection(
         feederIds = List.copyOf(feederIds);
     }
 
+    /** Selects {@code feederIds}, or all feeders if it is empty. */
     public EventSelection(Map<Integer, Long> positionsByShardId, boolean fromStart, List<String> feederIds) {
-        this(positionsByShardId, fromStart, feederIds, shardId -> false);
+        this(positionsByShardId, fromStart, feederIds, shardId -> feederIds.isEmpty());
     }
 
     /** Resumes from {@link EventSubscription#getPositions}. */
@@ -33,9 +34,10 @@ public record EventSelection(
     }
 
     public EventSelection withFeeders(Collection<String> newFeederIds) {
-        return new EventSelection(positionsByShardId, fromStart, List.copyOf(newFeederIds), wholeShards);
+        return new EventSelection(positionsByShardId, fromStart, List.copyOf(newFeederIds));
     }
 
+    /** Selects the listed feeders and {@code newWholeShards}, and nothing else. */
     public EventSelection withWholeShards(IntPredicate newWholeShards) {
         return new EventSelection(positionsByShardId, fromStart, feederIds, newWholeShards);
     }

@@ -40,7 +40,7 @@ public final class EventSubscription extends Subscription {
     EventSubscription(EventSelection selection, EventListener listener) {
         super(selection.feederIds());
         this.fromStart = selection.fromStart();
-        this.wholeShards = selection.feederIds().isEmpty() ? shardId -> true : selection.wholeShards();
+        this.wholeShards = selection.wholeShards();
         this.listener = listener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
@@ -111,7 +111,8 @@ public final class EventSubscription extends Subscription {
     boolean deliverBatch(int shardId, EventBatch batch) {
         MarketMove move = batch.getMove();
         boolean isSelectedMove = batch.hasMove()
-                && (getMarketIds().isEmpty() || !Collections.disjoint(getMarketIds(), move.getMarketIdsList()));
+                && ((wholeShards.test(move.getSourceShardId()) && wholeShards.test(move.getDestinationShardId()))
+                        || !Collections.disjoint(getMarketIds(), move.getMarketIdsList()));
         deliver(
                 shardId,
                 DecodedEvent.decodeBatch(batch),
@@ -140,7 +141,7 @@ public final class EventSubscription extends Subscription {
                 return;
             }
             try {
-                if (getMarketIds().isEmpty() || getMarketIds().contains(event.getFeederId())) {
+                if (wholeShards.test(shardId) || getMarketIds().contains(event.getFeederId())) {
                     listener.onEvent(shardId, event);
                 }
             } catch (RuntimeException exception) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.EventSelection;
@@ -53,6 +55,7 @@ public final class Benchmark implements AutoCloseable {
     private final Violations violations = new Violations();
     private final ChargeAudit chargeAudit;
     private final Map<Integer, Shard> shardsById = new ConcurrentHashMap<>();
+    private final Map<String, ShardChecker> checkersByFeederId = new HashMap<>();
     private final Map<Total, Long> totals = new EnumMap<>(Total.class);
     private final List<Period> seconds;
     private long sampledRefusalCount;
@@ -84,17 +87,15 @@ public final class Benchmark implements AutoCloseable {
         List<String> feederIds = shardsById.values().stream()
                 .flatMap(shard -> shard.feederIds().stream())
                 .toList();
-        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         LoadDriver driver = new LoadDriver(
                 client, shardsById.values().stream().map(Shard::load).toList());
         try (EventSubscription events = client.subscribeEvents(
                         partition.count() == 1
                                 ? EventSelection.FROM_START
                                 : EventSelection.FROM_START.withFeeders(feederIds),
-                        (shardId, event) -> getChecker(shardId).acceptEvent(event));
+                        (shardId, event) -> getChecker(event.getFeederId()).acceptEvent(shardId, event));
                 QuoteSubscription quotes = client.subscribeQuotes(
-                        feederIds,
-                        quote -> getChecker(table.getShardId(quote.marketId())).acceptQuote(quote))) {
+                        feederIds, quote -> getChecker(quote.marketId()).acceptQuote(quote))) {
             fillBook(driver);
             long startNanos = computeStartNanos(startTime);
             long peakRate = IntStream.range(0, seconds.size())
@@ -147,6 +148,9 @@ public final class Benchmark implements AutoCloseable {
                 .parallel()
                 .mapToObj(shards::get)
                 .forEach(entry -> shardsById.put(entry.getKey(), createShard(entry.getKey(), entry.getValue())));
+        shardsById
+                .values()
+                .forEach(shard -> shard.feederIds().forEach(id -> checkersByFeederId.put(id, shard.checker())));
         for (MarketOverview market : listMarkets()) {
             boolean hasOrders = market.node().kind() == NodeKind.FEEDER && market.liveOrderCount() > 0;
             if (hasOrders
@@ -219,14 +223,20 @@ public final class Benchmark implements AutoCloseable {
     private List<FlowSteps> finishChecks(EventSubscription events) throws InterruptedException {
         Thread.sleep(SETTLING_TIME.toMillis());
         shardsById.values().forEach(shard -> shard.checker().holdEvents());
-        Settlement settlement =
-                Futures.await(client.getQueries().getSettlement(shardsById.keySet(), 0, Limits.MAX_TIME_MILLIS));
+        // The subscription has a position on each shard that has had one of the feeders.
+        Settlement settlement = Futures.await(
+                client.getQueries().getSettlement(events.getPositions().keySet(), 0, Limits.MAX_TIME_MILLIS));
         Futures.await(events.awaitPositions(settlement.positionsByShardId()));
         List<FlowSteps> flows = new ArrayList<>();
-        settlement
-                .positionsByShardId()
-                .forEach((shardId, position) -> flows.addAll(getChecker(shardId).finish(position, totals)));
-        chargeAudit.compare(settlement.rows());
+        shardsById
+                .values()
+                .forEach(shard -> flows.addAll(shard.checker().finish(settlement.positionsByShardId(), totals)));
+        chargeAudit.compare(
+                settlement.rows(),
+                scenario.getNetwork().getNodes().stream()
+                        .filter(node -> node.kind() == NodeKind.FEEDER && !checkersByFeederId.containsKey(node.id()))
+                        .map(NetworkNode::id)
+                        .collect(Collectors.toSet()));
         return flows;
     }
 
@@ -253,9 +263,8 @@ public final class Benchmark implements AutoCloseable {
                 .toList();
     }
 
-    private ShardChecker getChecker(int shardId) {
-        return Objects.requireNonNull(shardsById.get(shardId), "a market moved to another shard during the benchmark")
-                .checker();
+    private ShardChecker getChecker(String feederId) {
+        return Objects.requireNonNull(checkersByFeederId.get(feederId), feederId);
     }
 
     private InvalidInputException createScenarioMismatch(String marketId) {

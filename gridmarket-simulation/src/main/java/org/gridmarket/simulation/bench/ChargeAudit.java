@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gridmarket.core.audit.Check;
@@ -34,8 +35,8 @@ final class ChargeAudit {
         }
     }
 
-    /** Ends the audit. {@code rows} must cover exactly the events received. */
-    void compare(List<SettlementRow> rows) {
+    /** Ends the audit. {@code rows} must cover exactly the events received, apart from those of {@code otherFeederIds}. */
+    void compare(List<SettlementRow> rows, Set<String> otherFeederIds) {
         Map<Long, Long> imbalanceBySlot = new TreeMap<>();
         for (SettlementRow row : rows) {
             Money money = row.money();
@@ -43,6 +44,7 @@ final class ChargeAudit {
             addCharge(getNetCharges(row.nodeId()), row.slotStartMillis(), -netCharge);
             imbalanceBySlot.merge(row.slotStartMillis(), netCharge - money.paidToSupply() - money.rent(), Long::sum);
         }
+        netChargesByNodeId.keySet().removeAll(otherFeederIds);
         netChargesByNodeId.forEach((nodeId, differences) -> Arrays.stream(differences)
                 .filter(difference -> difference != 0)
                 .forEach(difference -> violations.add(

@@ -15,7 +15,7 @@ import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
-/** Checks one shard's events and quotes as they arrive. */
+/** Checks the events and quotes of the feeders that start on one shard, as they arrive. */
 final class ShardChecker {
     private final EventAudit eventAudit;
     private final OrderAudit orderAudit;
@@ -25,12 +25,14 @@ final class ShardChecker {
     /** When each market's newest received quote was issued, on the local monotonic clock. */
     private final Map<String, Long> issueNanosByMarketId = new HashMap<>();
 
-    private @Nullable List<DecodedEvent> heldEvents;
+    private @Nullable List<HeldEvent> heldEvents;
     private boolean measuring;
     private long eventCount;
     private long changeCount;
     private long quoteCount;
     private long maxQuoteAgeNanos;
+
+    private record HeldEvent(int shardId, DecodedEvent event) {}
 
     ShardChecker(
             Scenario scenario,
@@ -46,9 +48,9 @@ final class ShardChecker {
         feederIds.forEach(feederId -> issueNanosByMarketId.put(feederId, System.nanoTime()));
     }
 
-    synchronized void acceptEvent(DecodedEvent event) {
+    synchronized void acceptEvent(int shardId, DecodedEvent event) {
         if (heldEvents != null) {
-            heldEvents.add(event);
+            heldEvents.add(new HeldEvent(shardId, event));
             return;
         }
         if (measuring) {
@@ -86,10 +88,11 @@ final class ShardChecker {
         heldEvents = new ArrayList<>();
     }
 
-    /** Checks the held events before {@code endPosition}, adds to {@code totals}, and returns the parents' flows. */
-    synchronized List<FlowSteps> finish(long endPosition, Map<Total, Long> totals) {
+    /** Checks the held events before their shard's end position, adds to {@code totals}, and returns the parents' flows. */
+    synchronized List<FlowSteps> finish(Map<Integer, Long> endPositionsByShardId, Map<Total, Long> totals) {
         Objects.requireNonNull(heldEvents).stream()
-                .filter(event -> event.getPosition() < endPosition)
+                .filter(held -> held.event().getPosition() < endPositionsByShardId.getOrDefault(held.shardId(), 0L))
+                .map(HeldEvent::event)
                 .forEach(this::checkEvent);
         Total.EVENTS.addTo(totals, eventCount);
         Total.SCHEDULE_CHANGES.addTo(totals, changeCount);

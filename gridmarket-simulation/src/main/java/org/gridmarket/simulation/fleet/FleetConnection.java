@@ -2,6 +2,7 @@ package org.gridmarket.simulation.fleet;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandRequest;
@@ -27,6 +27,7 @@ import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.simulation.statistics.EventTotals;
@@ -89,12 +90,10 @@ final class FleetConnection implements AutoCloseable {
         return feederIds;
     }
 
-    /** Returns the shards whose events this partition receives. */
+    /** Returns the shards whose events and settlement this partition records. */
     Set<Integer> listShardIds() {
-        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
-        return partition.count() == 1
-                ? table.shards().keySet()
-                : feederIds.stream().map(table::getShardId).collect(Collectors.toSet());
+        return Sets.filter(
+                Futures.await(client.getQueries().getRoutingTable()).shards().keySet(), partition::containsShard);
     }
 
     /** Returns the market time, and requests a new reading once a second. Only the fleet's thread may call it. */
@@ -111,19 +110,31 @@ final class FleetConnection implements AutoCloseable {
         return (double) (marketMillis - clock.getMarketMillis()) / clock.speed();
     }
 
-    /** Subscribes to all events of the partition, and returns once {@code listener} has received the past ones. */
-    void subscribeEvents(EventListener listener) {
-        if (feederIds.isEmpty()) {
-            return;
-        }
+    /**
+     * Subscribes to events, and returns once the past ones have been delivered. The two listeners receive the same
+     * events unless a feeder moves between the shards of two partitions.
+     *
+     * @param feederListener receives the events of the feeders whose commands this partition sends
+     * @param shardListener receives the events that the partition's shards emit, which their settlement covers
+     */
+    void subscribeEvents(Consumer<DecodedEvent> feederListener, EventListener shardListener) {
         subscription = client.subscribeEvents(
-                EventSelection.FROM_START.withFeeders(partition.count() == 1 ? List.of() : feederIds),
+                EventSelection.FROM_START
+                        .withFeeders(partition.count() == 1 ? List.of() : feederIds)
+                        .withWholeShards(partition::containsShard),
                 (shardId, event) -> {
-                    synchronized (totals) {
-                        totals.add(event);
-                        audit.accept(event);
+                    if (partition.count() == 1
+                            || (routing.markets().containsKey(event.getFeederId())
+                                    && ownsMarket(event.getFeederId()))) {
+                        synchronized (totals) {
+                            totals.add(event);
+                            audit.accept(event);
+                        }
+                        feederListener.accept(event);
                     }
-                    listener.onEvent(shardId, event);
+                    if (partition.containsShard(shardId)) {
+                        shardListener.onEvent(shardId, event);
+                    }
                 });
         watchForFailure(subscription.getCompletion());
         Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(listShardIds(), client.getQueries()::getShard);

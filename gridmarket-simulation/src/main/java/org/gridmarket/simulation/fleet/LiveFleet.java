@@ -65,10 +65,7 @@ public final class LiveFleet implements Fleet {
                 .getClient()
                 .subscribeQuotes(connection.getFeederIds(), population::applyQuote)
                 .getCompletion());
-        connection.subscribeEvents((shardId, event) -> {
-            population.applyEvent(event);
-            listener.onEvent(shardId, event);
-        });
+        connection.subscribeEvents(population::applyEvent, listener);
         for (long nowMillis = connection.pollClock(); nowMillis < endMillis; nowMillis = connection.pollClock()) {
             operations.sendDueOperations(nowMillis);
             if (clearIfDue(windDropMillis, nowMillis)) {

@@ -53,10 +53,7 @@ public final class ReplayFleet implements Fleet {
         try (Cursor<OrderRow> orders = scenario.openOrders(skippedRows);
                 ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
             operations.sendDueOperations(Math.min(untilMillis, connection.pollClock()));
-            connection.subscribeEvents((shardId, event) -> {
-                countEarlierCommand(event);
-                recorder.addEvent(shardId, event);
-            });
+            connection.subscribeEvents(this::countEarlierCommand, recorder::addEvent);
             synchronized (this) {
                 hasReadHistory = true;
             }

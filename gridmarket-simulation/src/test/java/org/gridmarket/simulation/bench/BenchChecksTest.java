@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -265,10 +266,10 @@ class BenchChecksTest {
     private void runChecks(List<DecodedEvent> events, List<Device> devices, List<SettlementRow> settlement) {
         ChargeAudit charges = new ChargeAudit(SCENARIO.getParameters().getSlotMillis(), violations);
         ShardChecker checker = new ShardChecker(SCENARIO, FEEDER_IDS, devices, charges, violations);
-        events.forEach(checker::acceptEvent);
+        events.forEach(event -> checker.acceptEvent(1, event));
         checker.holdEvents();
-        LimitAudit.checkFinalSchedule(SCENARIO, checker.finish(0, new EnumMap<>(Total.class)), violations);
-        charges.compare(settlement);
+        LimitAudit.checkFinalSchedule(SCENARIO, checker.finish(Map.of(), new EnumMap<>(Total.class)), violations);
+        charges.compare(settlement, Set.of());
     }
 
     private void runWithOverride(String getterName, Function<DeviceEvent, Object> override) {
