@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that `gridmarket fault-check` catches planted bugs. Exits with 1 if one goes unnoticed.
 
-Each bug is a replacement in a scratch copy of one source file, whose classes then precede the product's on the class path.
+Each bug is a replacement in a scratch copy of one source file, whose classes then override the product's.
 """
 
 import argparse

@@ -16,6 +16,7 @@ import org.gridmarket.faultcheck.FaultCheck;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.LogCheck;
 import org.gridmarket.faultcheck.injection.Fault;
+import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ final class FaultCheckCommand implements Callable<Integer> {
 
     @Option(names = "--rate", paramLabel = "R", description = "Commands per second.")
     private int commandsPerSecond = 2000;
+
+    @Option(names = "--moves", description = "Moves markets between shards throughout the run.")
+    private boolean movesMarkets;
 
     @Option(names = "--faults", paramLabel = "N", description = "The number of faults.")
     private int faultCount = 50;
@@ -115,8 +119,7 @@ final class FaultCheckCommand implements Callable<Integer> {
         if (remoteStep.clusterFile != null) {
             ClusterFile cluster = ClusterFile.read(remoteStep.clusterFile);
             Limits.checkRange("duration in seconds", durationSeconds, 1, 86_400);
-            return new FaultCheck(outputDirectory, commandsPerSecond, seed, output)
-                    .checkRemoteCluster(cluster, Duration.ofSeconds(durationSeconds));
+            return createCheck(output).checkRemoteCluster(cluster, Duration.ofSeconds(durationSeconds));
         }
         Limits.checkRange("fault count", faultCount, 1, 100_000);
         LocalClusterOptions options = LocalClusterOptions.create(outputDirectory.resolve("cluster"))
@@ -128,8 +131,11 @@ final class FaultCheckCommand implements Callable<Integer> {
                                 ? ClockDefinition.UTC
                                 : new ClockDefinition(true, CLOCK_START.toEpochMilli(), clockSpeed));
         List<Fault> selectedKinds = selectKinds();
-        return new FaultCheck(outputDirectory, commandsPerSecond, seed, output)
-                .checkLocalCluster(options, selectedKinds, faultCount);
+        return createCheck(output).checkLocalCluster(options, selectedKinds, faultCount);
+    }
+
+    private FaultCheck createCheck(Consumer<String> output) throws IOException {
+        return new FaultCheck(outputDirectory, new WorkloadOptions(commandsPerSecond, seed, movesMarkets), output);
     }
 
     private List<Fault> selectKinds() {

@@ -23,7 +23,6 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.faultcheck.history.Availability;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.HistoryChecker;
@@ -37,6 +36,7 @@ import org.gridmarket.faultcheck.injection.FaultResult;
 import org.gridmarket.faultcheck.injection.FaultSchedule;
 import org.gridmarket.faultcheck.workload.CheckScenario;
 import org.gridmarket.faultcheck.workload.Workload;
+import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.gridmarket.server.launcher.ClusterMonitor;
@@ -58,20 +58,18 @@ public final class FaultCheck {
     }
 
     private final Path outputDirectory;
-    private final int commandsPerSecond;
-    private final long seed;
+    private final WorkloadOptions workloadOptions;
     private final Consumer<String> output;
     private final Findings findings = new Findings();
 
-    public FaultCheck(Path outputDirectory, int commandsPerSecond, long seed, Consumer<String> output)
+    public FaultCheck(Path outputDirectory, WorkloadOptions workloadOptions, Consumer<String> output)
             throws IOException {
-        Limits.checkRange("rate", commandsPerSecond, 200, 100_000);
+
         if (!MoreFiles.listFiles(Files.createDirectories(outputDirectory)).isEmpty()) {
             throw new InvalidInputException("output directory " + outputDirectory + " is not empty");
         }
         this.outputDirectory = outputDirectory;
-        this.commandsPerSecond = commandsPerSecond;
-        this.seed = seed;
+        this.workloadOptions = workloadOptions;
         this.output = output;
     }
 
@@ -88,7 +86,8 @@ public final class FaultCheck {
             recordRun(
                     client,
                     scenario,
-                    recorder -> new FaultSchedule(cluster, new ClusterObserver(client, recorder, findings), seed)
+                    recorder -> new FaultSchedule(
+                                    cluster, new ClusterObserver(client, recorder, findings), workloadOptions.seed())
                             .injectFaults(kinds, faultCount, result -> {
                                 results.add(result);
                                 output.accept(String.format(Locale.ROOT, "%4d  %s", results.size(), result));
@@ -147,7 +146,7 @@ public final class FaultCheck {
                 Futures.await(client.getQueries().getClock()));
         try (Recorder recorder = new Recorder(outputDirectory)) {
             recorder.addListener(checker);
-            try (Workload workload = new Workload(client, recorder, scenario, commandsPerSecond, seed)) {
+            try (Workload workload = new Workload(client, recorder, scenario, workloadOptions)) {
                 runUntilViolation(workload, () -> {
                     disturbance.run(recorder);
                     SettlementWriter.write(outputDirectory, workload.finishRun());

@@ -13,6 +13,7 @@ public final class HistoryChecker implements Consumer<Observation> {
     private final LimitCheck limitCheck;
     private final List<Consumer<Observation>> checks;
     private final Map<EventType, Long> eventCounts = new EnumMap<>(EventType.class);
+    private long moveCount;
 
     public HistoryChecker(Findings findings, Network network, MarketClock initialClock) {
         limitCheck = new LimitCheck(findings, network);
@@ -29,6 +30,9 @@ public final class HistoryChecker implements Consumer<Observation> {
     public void accept(Observation observation) {
         if (observation instanceof Observation.EventDelivered delivered) {
             eventCounts.merge(delivered.event().getType(), 1L, Long::sum);
+        } else if (observation instanceof Observation.MoveEnded move
+                && move.error().isEmpty()) {
+            moveCount++;
         }
         checks.forEach(check -> check.accept(observation));
     }
@@ -37,6 +41,7 @@ public final class HistoryChecker implements Consumer<Observation> {
     public List<String> formatCoverage() {
         return List.of(
                 "Events: " + eventCounts,
+                "Market moves: " + moveCount,
                 "Peak import in thousandths of the limit: " + limitCheck.getPeakLoadingPermille());
     }
 }

@@ -56,6 +56,9 @@ public sealed interface Observation {
     /** Every event that was committed at the last {@link FlowSampleStarted} has now been delivered. */
     record FlowSampleEnded() implements Observation {}
 
+    /** {@code error} is empty if the market moved. */
+    record MoveEnded(String marketId, int sourceShardId, int destinationShardId, String error) implements Observation {}
+
     record SettlementRequested() implements Observation {}
 
     /** Every event that {@code settlement} covers has been delivered. */

@@ -49,16 +49,16 @@ public final class Workload implements AutoCloseable {
     private volatile boolean isStopping;
 
     /** Starts the traffic on a cluster in which {@code scenario} is loaded and no device has sent a command. */
-    public Workload(GridClient client, Recorder recorder, CheckScenario scenario, int commandsPerSecond, long seed) {
+    public Workload(GridClient client, Recorder recorder, CheckScenario scenario, WorkloadOptions options) {
         this.client = client;
         this.recorder = recorder;
-        Random seeds = new Random(seed);
+        Random seeds = new Random(options.seed());
         clock = Futures.await(client.getQueries().getClock());
         events = client.subscribeEvents(
                 EventSelection.FROM_START,
                 (shardId, event) -> recorder.addObservation(new Observation.EventDelivered(shardId, event)));
         CommandTraffic commands = new CommandTraffic(
-                client, recorder, scenario.getDevices(), commandsPerSecond, new Random(seeds.nextLong()));
+                client, recorder, scenario.getDevices(), options.commandsPerSecond(), new Random(seeds.nextLong()));
         quotes = client.subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         OperatorTraffic operator = new OperatorTraffic(client, recorder, scenario, new Random(seeds.nextLong()));
 
@@ -74,6 +74,11 @@ public final class Workload implements AutoCloseable {
             startLoop(
                     Duration.ofMillis(200),
                     () -> readPage(devices.get(random.nextInt(devices.size())).id(), random.nextInt(100)));
+        }
+        if (options.movesMarkets()) {
+            startLoop(
+                    Duration.ofMillis(300),
+                    new MoveTraffic(client, recorder, new Random(seeds.nextLong()))::moveMarket);
         }
     }
 
