@@ -77,14 +77,21 @@ class FlowAuditTest {
 
     @Test
     void keepsTheBaseLoadOfANewFeederPending() {
-        audit.apply(new Operation.AddMarket(
-                new NetworkNode("c", "root", NodeKind.FEEDER, 80, 80), List.of("root"), List.of()));
-        audit.apply(new Operation.SetBaseLoad("c", List.of(new BaseLoad(START_MILLIS, 50))));
-        audit.apply(new Operation.OpenMarket("c"));
+        attachFeederWithBaseLoad(50);
         audit.addChange("a", START_MILLIS, END_MILLIS, 80);
         audit.finish();
 
         assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @Test
+    void countsTheBaseLoadOfANewFeederOnceItIsEffective() {
+        attachFeederWithBaseLoad(50);
+        audit.markEffective("c", START_MILLIS - 60_000);
+        audit.addChange("a", START_MILLIS, END_MILLIS, 51);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "to 50 W");
     }
 
     @Test
@@ -97,5 +104,13 @@ class FlowAuditTest {
         audit.markEffective("b", START_MILLIS - 60_000);
         audit.checkCommit();
         assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "to 79 W");
+    }
+
+    private void attachFeederWithBaseLoad(long watts) {
+        audit.apply(new Operation.AddMarket(
+                new NetworkNode("c", "root", NodeKind.FEEDER, 80, 80), List.of("root"), List.of()));
+        audit.apply(new Operation.SetBaseLoad("c", List.of(new BaseLoad(START_MILLIS, watts))));
+        audit.apply(new Operation.OpenMarket("c"));
+        audit.apply(new Operation.AddChild("root", "c"));
     }
 }
