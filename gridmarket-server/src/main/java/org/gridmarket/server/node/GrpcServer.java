@@ -19,6 +19,9 @@ final class GrpcServer implements AutoCloseable {
     /** A peer's HTTP gateway sends the calls of all its clients over one connection. */
     private static final int MAX_CALLS_PER_CONNECTION = 10_000;
 
+    /** A fixed window, because an adaptive one answers each command batch with a ping. */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+
     private static final long KEEPALIVE_SECONDS = 60;
     private static final long MIN_CLIENT_KEEPALIVE_SECONDS = 5;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
@@ -37,6 +40,7 @@ final class GrpcServer implements AutoCloseable {
                 .workerEventLoopGroup(eventLoops)
                 .channelType(NioServerSocketChannel.class)
                 .directExecutor()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ShardServices.MAX_MESSAGE_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

@@ -34,6 +34,11 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:InitialRAMPercentage=0",
             "-Xmn96m",
             "-XX:MetaspaceSize=128m",
+            // The default inlining and loop optimization keep a node's only core compiling for minutes.
+            "-XX:InlineSmallCode=700",
+            "-XX:FreqInlineSize=100",
+            "-XX:LoopUnrollLimit=20",
+            "-XX:LoopOptsCount=10",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             // SOFAJRaft has old generated code. docs/security.md describes the exposure.
