@@ -12,6 +12,9 @@ set -euo pipefail
 script_path=$(readlink -f "${BASH_SOURCE[0]}")
 script_directory=$(dirname "$script_path")
 benchmark_clock_start=2027-01-12T18:00:00Z
+# The generator's own collector pauses and page faults would count as the cluster's latency.
+generator_java_options=(-XX:+UseShenandoahGC -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 -XX:+AlwaysPreTouch
+  -XX:+UseTransparentHugePages)
 
 exit_with_error() {
   echo "error: $1" >&2
@@ -45,7 +48,7 @@ run_host() {
     fi
     exec "$java" "@$work_directory/node/jvm.options" "${java_options[@]}" -jar "$jar" node "$work_directory/node"
   elif host_number=$(find_host_number "$host" load-hosts); then
-    exec "$java" -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=80 -XX:+UseTransparentHugePages "${java_options[@]}" \
+    exec "$java" "${generator_java_options[@]}" "${java_options[@]}" \
       -jar "$jar" bench --cluster "$script_directory/cluster/cluster.json" \
       --partition "$host_number/$(wc -l <"$script_directory/load-hosts")" --output "$work_directory/part-$host_number.json" "$@"
   fi

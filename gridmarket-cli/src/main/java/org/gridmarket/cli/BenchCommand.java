@@ -9,12 +9,14 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.simulation.bench.BenchReport;
 import org.gridmarket.simulation.bench.BenchResult;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.Benchmark;
 import org.gridmarket.simulation.bench.LoadProfile;
+import org.gridmarket.simulation.bench.Probes;
 import org.gridmarket.simulation.fleet.Partition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +43,13 @@ final class BenchCommand implements Callable<Integer> {
         BenchScenario createScenario() {
             return new BenchScenario(deviceCount, seed);
         }
+    }
+
+    /** What {@code bench probe} times. */
+    enum ProbedPath {
+        SUPPLY,
+        HEADROOM,
+        EVENTS
     }
 
     /** Where the report goes. */
@@ -161,6 +170,26 @@ final class BenchCommand implements Callable<Integer> {
                 BenchResult.merge(paths.stream().map(BenchReport::readResult).toList());
         mergedOutput.createDirectory();
         return writeReport(new BenchReport(result.createScenario(), result), mergedOutput);
+    }
+
+    @Command(
+            name = "probe",
+            description =
+                    "Times one other path on a benchmark's cluster. It changes prices and trades: never run it on a real market.")
+    void runProbe(
+            @Parameters(paramLabel = "PATH", description = "supply, headroom or events.") ProbedPath path,
+            @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster.json.")
+                    Path probedClusterPath)
+            throws InterruptedException {
+        try (GridClient client = GridClient.create(ClusterFile.read(probedClusterPath))) {
+            Probes probes = new Probes(client);
+            String figures = switch (path) {
+                case SUPPLY -> probes.measureSupplyChange();
+                case HEADROOM -> probes.measureHeadroomTransfer();
+                case EVENTS -> probes.measureEventCatchUp();
+            };
+            spec.commandLine().getOut().println(figures);
+        }
     }
 
     private int writeReport(BenchReport report, ReportOptions destination) throws IOException {
