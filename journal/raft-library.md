@@ -86,4 +86,4 @@ These come from reading the 1.4.1 source, except the last.
 - It can apply an entry before the local disk has it. A snapshot waits for the disk before it archives the log.
 - It reads a whole entry to learn its term, so the log caches its last four records.
 - It installs a SIGUSR2 handler. A 110 s Flight Recorder session on three nodes left over 100 diagnostic files;
-  with `_JAVA_SR_SIGNUM=40` it left none.
+  with `_JAVA_SR_SIGNUM=40` it left none. `SignalGuard` now restores the JVM's handler.

@@ -64,7 +64,7 @@ final class FaultCheckCommand implements Callable<Integer> {
     private @Nullable List<Fault> kinds;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")
-    private int nodeCount = 6;
+    private int nodeCount = 7;
 
     @Option(names = "--base-port", paramLabel = "P", description = "The local nodes' first port; 0 for a free range.")
     private int basePort;
@@ -141,12 +141,13 @@ final class FaultCheckCommand implements Callable<Integer> {
     private List<Fault> selectKinds() {
         if (kinds == null) {
             return Stream.of(Fault.values())
-                    .filter(kind -> kind.isApplicable(nodeCount))
+                    .filter(kind -> kind.isApplicable(nodeCount, movesMarkets))
                     .toList();
         }
         for (Fault kind : kinds) {
-            if (!kind.isApplicable(nodeCount)) {
-                throw new InvalidInputException("fault " + kind + " is not possible with " + nodeCount + " nodes");
+            if (!kind.isApplicable(nodeCount, movesMarkets)) {
+                throw new InvalidInputException("fault " + kind + " is not possible with " + nodeCount + " nodes"
+                        + (movesMarkets ? " and --moves" : ""));
             }
         }
         return kinds;

@@ -47,6 +47,15 @@ public record ClusterObserver(GridClient client, Recorder recorder, Findings fin
         recorder.removeListener(availability);
     }
 
+    void awaitSpare(String nodeId) throws InterruptedException {
+        awaitNoProblems(
+                this::readStatus,
+                status -> listShards(status, List.of(nodeId)).stream()
+                        .map(shard -> "shard " + shard.getAssignment().getId() + " is still on " + nodeId + ": "
+                                + shard.getProblemsList())
+                        .toList());
+    }
+
     void awaitServing(NodeProcess node) throws InterruptedException {
         awaitNoProblems(
                 node::isListening, isListening -> isListening ? List.of() : List.of(node.getId() + " does not listen"));

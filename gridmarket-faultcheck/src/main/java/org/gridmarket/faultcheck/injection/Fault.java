@@ -31,7 +31,10 @@ public enum Fault {
     FULL_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_DISK_FULL, 1)),
     FAILING_FSYNC(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_SYNC_FAILING, 1)),
     ALL_DISKS_FULL(DiskFaults::fillAllDisks),
-    OVERLAPPING(OverlappingFaults::injectFaults);
+    OVERLAPPING(OverlappingFaults::injectFaults),
+    REPLACE_ALL_IN_TURN(MaintenanceFaults::replaceAllInTurn),
+    CRASH_DURING_DRAIN(MaintenanceFaults::crashDuringDrain),
+    BACKUP_WITHOUT_LEADER(MaintenanceFaults::backUpWithoutLeader);
 
     @FunctionalInterface
     private interface Procedure {
@@ -47,10 +50,21 @@ public enum Fault {
 
     /** Returns whether the fault affects all cells. Other faults run in several cells at once. */
     boolean isClusterWide() {
-        return this == RESTART_ALL || this == CUT_PARENTS;
+        return this == RESTART_ALL || this == CUT_PARENTS || needsSpare();
     }
 
-    public boolean isApplicable(int nodeCount) {
+    private boolean needsSpare() {
+        return this == REPLACE_ALL_IN_TURN || this == CRASH_DURING_DRAIN;
+    }
+
+    /** A cluster refuses a backup while markets move. */
+    public boolean isApplicable(int nodeCount, boolean movesMarkets) {
+        if (this == BACKUP_WITHOUT_LEADER) {
+            return !movesMarkets;
+        }
+        if (needsSpare()) {
+            return nodeCount % CellLayout.CELL_SIZE > 0;
+        }
         return this != CUT_PARENTS || nodeCount >= 2 * CellLayout.CELL_SIZE;
     }
 

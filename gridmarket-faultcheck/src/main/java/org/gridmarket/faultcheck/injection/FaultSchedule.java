@@ -25,6 +25,7 @@ import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.server.launcher.ClusterException;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.placement.CellLayout;
 
 /**
@@ -45,6 +46,8 @@ public final class FaultSchedule {
     /** Injects {@code faultCount} faults, in repeated random permutations of {@code kinds}. */
     public void injectFaults(List<Fault> kinds, int faultCount, Consumer<FaultResult> listener)
             throws InterruptedException, ExecutionException {
+        // A replacement would change the cells, so only the fault that tests it turns it on.
+        new ClusterMaintenance(observer.client()).setReplacementDelay(0);
         Deque<Fault> faults = drawFaults(kinds, faultCount);
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
@@ -125,6 +128,9 @@ public final class FaultSchedule {
             observer.recorder().addListener(availability);
             observer.recorder().writeLine("Fault started: " + fault + " " + target.nodeIds());
             fault.injectInto(target);
+            for (NodeProcess node : target.listNodes()) {
+                observer.awaitServing(node);
+            }
             observer.awaitHealthy(target.nodeIds());
             target.awaitDecisions();
             observer.recorder().removeListener(availability);
