@@ -10,8 +10,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.gridmarket.cli.demo.DemoServer;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
@@ -44,7 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
-/** Uses the dashboard in Chromium, on a cluster of two cells. */
+/** Uses the dashboard in Chromium, on a cluster with the feeders in one cell and their ancestors in another. */
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DashboardTest {
@@ -195,29 +193,48 @@ class DashboardTest {
 
     @Test
     @Order(Order.DEFAULT + 2)
-    void showsReachableMarketsWhileShardsAreDown() throws IOException {
-        RoutingTable table = client.getQueries().getRoutingTable().join();
-        Map<Boolean, List<String>> marketIdsByFailure = table.markets().values().stream()
-                .collect(Collectors.partitioningBy(
-                        market -> table.shards()
-                                .get(market.shardId())
-                                .replicaNodeIds()
-                                .contains("node-6"),
-                        Collectors.mapping(RoutingTable.Market::id, Collectors.toList())));
-        assertThat(marketIdsByFailure.values()).noneMatch(List::isEmpty);
-        cluster.killNode("node-5");
-        cluster.killNode("node-6");
+    void showsReachableMarketsAndPendingDeratingWhileFeedersAreDown() throws Exception {
+        List<String> killedNodeIds = killMajorityOf("north-1");
+        try {
+            openAsOperator();
+            browser.waitForText("#alerts", "Markets without data: 2");
+            browser.waitForText("#cluster", "Degraded: 4 of 6 nodes");
+            browser.clickElement("#congestion a[href='#market=north']");
+            browser.waitForText("#tree", "north-1 Feeder no data");
+            browser.clickElement("#set-limit[data-market-id=north]");
+            browser.enterText("#limit-export", "1", Keys.ENTER);
+            browser.waitForText("#alerts", "north has a pending change", "Excess: 99 kW", "Unreachable: north-1");
+        } finally {
+            for (String nodeId : killedNodeIds) {
+                cluster.startNode(nodeId);
+            }
+            cluster.awaitHealthy();
+        }
+        browser.waitForText("#alerts", "no derating is pending");
+    }
 
+    @Test
+    @Order(Order.DEFAULT + 3)
+    void reachesCutOffFeederThroughUnavailableParents() throws IOException {
+        killMajorityOf("north");
         openAsOperator();
-        browser.waitForText(
-                "#alerts",
-                "Markets without data: " + marketIdsByFailure.get(true).size());
-        browser.waitForText("#cluster", "Degraded: 4 of 6 nodes");
-        String reachableId = marketIdsByFailure.get(false).get(0);
-        browser.clickElement("#congestion a[href='#market=" + reachableId + "']");
-        browser.waitForText("#market", reachableId, "Import by slot");
-        browser.enterText("#search", marketIdsByFailure.get(true).get(0));
-        browser.waitForText("#tree", marketIdsByFailure.get(true).get(0), "no data");
+        browser.clickElement("#tree a[href='#market=north']");
+        browser.clickElement("#tree a[href='#market=north-1']");
+        browser.waitForText("#market", "north-1 is cut off", "Import by slot");
+        browser.waitForText("#alerts", "Markets without data: 3", "south-1 is cut off");
+    }
+
+    /** Kills two replicas of a market, but not the node that serves the page, and returns their ids. */
+    private static List<String> killMajorityOf(String marketId) throws IOException {
+        RoutingTable table = client.getQueries().getRoutingTable().join();
+        List<String> nodeIds = table.shards().get(table.getShardId(marketId)).replicaNodeIds().stream()
+                .filter(nodeId -> !table.nodes().get(nodeId).httpUrl().equals(getNodeUrl()))
+                .limit(2)
+                .toList();
+        for (String nodeId : nodeIds) {
+            cluster.killNode(nodeId);
+        }
+        return nodeIds;
     }
 
     private static String getNodeUrl() {

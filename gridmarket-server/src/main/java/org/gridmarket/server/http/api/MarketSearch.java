@@ -74,6 +74,8 @@ final class MarketSearch {
         Set<String> pathIds = listPathIds(table);
         Set<Integer> unavailableShardIds = new TreeSet<>(table.shards().keySet());
         unavailableShardIds.removeAll(listing.marketsByShardId().keySet());
+        // A market that has just moved may be in the cached lists of two shards.
+        Set<String> matchedIds = new HashSet<>();
         List<MarketOverview> matches = listing.marketsByShardId().values().stream()
                 .flatMap(List::stream)
                 .filter(market -> matchesState(market)
@@ -82,13 +84,14 @@ final class MarketSearch {
                                 market.node().parentId(),
                                 market.node().kind(),
                                 pathIds))
+                .filter(market -> matchedIds.add(market.node().id()))
                 .sorted(order)
                 .toList();
         List<UnavailableMarket> unavailableMatches = table.markets().values().stream()
                 .filter(market -> unavailableShardIds.contains(market.shardId())
                         && matchesNode(market.id(), market.parentId(), market.kind(), pathIds))
                 .map(market -> new UnavailableMarket(market.id(), market.parentId(), market.kind()))
-                .sorted(Comparator.comparing(UnavailableMarket::marketId))
+                .sorted(Comparator.comparing(UnavailableMarket::marketId, IdOrder::compareIds))
                 .toList();
         List<MarketJson> markets =
                 matches.stream().skip(offset).limit(limit).map(MarketJson::of).toList();
@@ -141,7 +144,7 @@ final class MarketSearch {
                 };
         return Comparator.comparingLong(figure)
                 .reversed()
-                .thenComparing(market -> market.node().id());
+                .thenComparing(market -> market.node().id(), IdOrder::compareIds);
     }
 
     private static <E extends Enum<E>> @Nullable E readEnum(Field field, Class<E> type) {

@@ -25,8 +25,9 @@ export function createSlotColumns(slots, maxLabelCount) {
  * @param {MarketSlot[]} slots
  * @param {Direction} direction
  * @param {MarketSlot} selectedSlot
+ * @param {number} marginKw
  */
-export function createFlowPanel(slots, direction, selectedSlot) {
+export function createFlowPanel(slots, direction, selectedSlot, marginKw) {
   const flows = slots.map((slot) => slot[`${direction}Flow`]);
   const baseLoads = slots.map((slot) => (direction === "import" ? slot.baseLoadKw : -slot.baseLoadKw));
   const totals = flows.map((flow, index) => baseLoads[index] + flow.positionKw);
@@ -47,7 +48,14 @@ export function createFlowPanel(slots, direction, selectedSlot) {
         label: "Committed",
         shape: "bar",
         colorClass: "accent",
-        values: flows.map((flow) => flow.positionKw),
+        values: flows.map((flow) => (flow.positionKw < 0 ? undefined : flow.positionKw)),
+        baselines: baseLoads,
+      },
+      {
+        label: "Relief",
+        shape: "faint-bar",
+        colorClass: "normal",
+        values: flows.map((flow) => (flow.positionKw < 0 ? flow.positionKw : undefined)),
         baselines: baseLoads,
       },
       {
@@ -67,7 +75,8 @@ export function createFlowPanel(slots, direction, selectedSlot) {
       },
     ],
   });
-  return createPanel(`${formatLabel(direction)} by slot`, unit, chart);
+  const margin = marginKw > 0 ? `; a margin of ${formatPower(marginKw)} stays unsold` : "";
+  return createPanel(`${formatLabel(direction)} by slot`, unit + margin, chart);
 }
 
 /** @param {PricedSlot[]} slots */

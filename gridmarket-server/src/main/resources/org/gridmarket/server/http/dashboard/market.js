@@ -39,7 +39,7 @@ export async function loadMarket(route, caller) {
   return [
     createHeading(market, caller),
     createTiles(market),
-    createFlowPanel(slots, direction, selectedSlot),
+    createFlowPanel(slots, direction, selectedSlot, market.marginKw),
     createElement(
       "div",
       { class: "columns" },
@@ -113,17 +113,11 @@ function createHeading(market, caller) {
 function createTiles(market) {
   const exporting = market.flowKw < 0;
   const limit = `limit ${formatPower(exporting ? market.exportLimitKw : market.importLimitKw)}`;
-  const margin = market.marginKw > 0 ? `, margin ${formatPower(market.marginKw)}` : "";
   const loadingClass = `panel ${classifyLoading(market.peakLoadingPercent)}`;
   return createElement(
     "dl",
     { class: "figures tiles" },
-    createFigure(
-      exporting ? "Export now" : "Import now",
-      formatPower(Math.abs(market.flowKw)),
-      limit + margin,
-      "panel",
-    ),
+    createFigure(exporting ? "Export now" : "Import now", formatPower(Math.abs(market.flowKw)), limit, "panel"),
     createFigure("Peak loading", formatPercent(market.peakLoadingPercent), "over the horizon", loadingClass),
     createFigure("Price now", formatMoney(market.slots[0].pricePerMwh), "per MWh", "panel"),
     createFigure(

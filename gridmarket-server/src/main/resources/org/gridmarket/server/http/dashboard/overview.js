@@ -31,10 +31,11 @@ export async function loadTotals() {
   const { markets, unavailableMatchCount } = await searchMarkets({ state: "root", limit: MAX_ROOT_COUNT });
   /** @param {"flowKw" | "deviceCount" | "liveOrderCount" | "queuedOrderCount"} field */
   const sumField = (field) => markets.reduce((sum, root) => sum + root[field], 0);
+  const flowKw = sumField("flowKw");
   const figures = createElement(
     "dl",
     { class: "figures" },
-    createFigure("Network import", formatPower(sumField("flowKw"))),
+    createFigure(flowKw < 0 ? "Network export" : "Network import", formatPower(Math.abs(flowKw))),
     createFigure("Devices", formatNumber(sumField("deviceCount"))),
     createFigure("Live orders", formatNumber(sumField("liveOrderCount"))),
     createFigure("Queued", formatNumber(sumField("queuedOrderCount"))),
