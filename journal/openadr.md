@@ -1,0 +1,29 @@
+# OpenADR without state
+
+## Problem
+
+OpenADR describes stored objects with ids, listed by `skip` and `limit`. Storing an event for each of 4 million devices would put a
+second write behind every fill, and the server has no memory budget for a map of devices. Every object is therefore derived on
+request, which leaves two questions. The rejected options below were reasoned about, not built.
+
+## Ids
+
+An object id has at most 128 URL-safe characters; a device id is any 128 bytes. Base64 is reversible but fits only 96 bytes. A
+hash of the device id fits but cannot be resolved without a map. The id is therefore the feeder's hash followed by the device's:
+the routing table resolves the first, and one feeder's device list the second. Targets use the same ids, because a feeder and a
+device may share a name, and a limit must never match a whole feeder.
+
+## Paging
+
+Letting each shard skip through its devices makes a full listing quadratic. Asking each feeder for its devices costs 9,000 calls.
+Instead each shard counts the caller's devices by feeder, releasing its lock between feeders, and the node keeps the counts for
+30 s. A page then reads only its own feeders.
+
+With 9,000 feeders of one device each, which is the worst case for calls per page, single requests for 50 objects took: resources
+144 ms with the count and 24 ms after it; limit events 53 to 81 ms; price events 139 ms. The count was not measured with
+millions of devices.
+
+## The schema contradicts itself
+
+`ven` is `allOf` two schemas whose `objectType` enumerations are disjoint, and so is `resource`, so no response can validate. The
+test asserts that they are disjoint before it corrects them, so it fails once the published file is fixed.
