@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.clock.ClockDefinition;
@@ -61,6 +62,19 @@ class FleetCommandTest {
         ClockDefinition clock =
                 new ClockDefinition(true, Instant.parse(CLOCK_START).toEpochMilli(), clockSpeed);
         return InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+    }
+
+    private void emptyAndRefillShards(Path clusterFile) {
+        Stream<Object> move = Stream.of("cluster", "move", "--to-shard", 2, "--cluster", clusterFile);
+        assertThat(runCommand(Stream.concat(
+                                move, scenario.getNetwork().getNodes().stream().map(NetworkNode::id))
+                        .toArray()))
+                .contains("Moved", "to shard 2");
+        assertThat(runCommand("cluster", "rebalance", "--sample-seconds", 0, "--dry-run", "--cluster", clusterFile))
+                .contains("Would move")
+                .doesNotContain("Moved");
+        assertThat(runCommand("cluster", "rebalance", "--sample-seconds", 0, "--cluster", clusterFile))
+                .contains("from shard 2 to shard 1", "from shard 2 to shard 3");
     }
 
     private List<String> readRows(String file) throws IOException {
@@ -113,6 +127,7 @@ class FleetCommandTest {
             cluster.killNode("node-1");
             runFleet("part-2", "--until", until.toString(), "--partition", "2/2");
             part.get();
+            emptyAndRefillShards(cluster.getClusterFilePath());
             assertThat(runFleet("whole", "--until", until.toString()).lines())
                     .anyMatch(line -> line.startsWith(rowCount + " commands decided"));
         }

@@ -3,6 +3,7 @@ package org.gridmarket.cli.cluster;
 import java.io.PrintWriter;
 import java.util.Locale;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
@@ -29,6 +30,11 @@ final class StatusTable {
                     node.getMember().getId(),
                     MemberAddresses.formatGrpcAddress(node.getMember()),
                     describeNode(node, status.getControlVersion()));
+        }
+        for (MoveStatus move : status.getRunningMovesList()) {
+            output.printf(
+                    "%nMove %d is taking markets from shard %d to shard %d%n",
+                    move.getId(), move.getSourceShardId(), move.getDestinationShardId());
         }
         output.println();
         output.printf(SHARD_ROW, "SHARD", "MARKETS", "LEADER", "REPLICAS", "STATE");

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
@@ -43,7 +44,12 @@ final class StatusReports {
                 .setControlVersion(state.getVersion())
                 .setLoad(state.getLoad())
                 .setClock(state.getClock())
-                .addAllNodes(nodes);
+                .addAllNodes(nodes)
+                .addAllRunningMoves(state.getMarketsList().stream()
+                        .map(MarketAssignment::getMove)
+                        .filter(MoveStatus::getRunning)
+                        .distinct()
+                        .toList());
         for (ShardAssignment shard : state.getShardsList()) {
             cluster.addShards(
                     describeShard(shard, nodesById).setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));

@@ -2,13 +2,10 @@ package org.gridmarket.server.rebalancing;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.control.ControlChange;
@@ -21,29 +18,18 @@ import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.control.ControlCache;
 import org.gridmarket.server.control.ControlProposer;
 import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.grpc.CallExecutors;
 import org.gridmarket.server.grpc.Caller;
 import org.gridmarket.server.grpc.Statuses;
 import org.gridmarket.server.shard.ShardHost;
 
-/** The {@code Rebalancing} gRPC service. Its blocking calls run one at a time, off the event loop. */
+/** The {@code Rebalancing} gRPC service. Its calls block, so they run off the event loop. */
 public final class RebalancingService extends RebalancingGrpc.RebalancingImplBase implements AutoCloseable {
-    private static final int MAX_QUEUED_CALLS = 256;
 
     private final ControlCache cache;
     private final ControlProposer proposer;
     private final ShardHost shards;
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            0,
-            1,
-            30,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_CALLS),
-            new DefaultThreadFactory("rebalancing-call", true),
-            (task, pool) -> {
-                throw Status.RESOURCE_EXHAUSTED
-                        .withDescription("the node has " + MAX_QUEUED_CALLS + " rebalancing calls queued")
-                        .asRuntimeException();
-            });
+    private final ExecutorService executor = CallExecutors.createExecutor("rebalancing-call", 2);
 
     public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards) {
         this.cache = cache;
@@ -81,19 +67,21 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     private MoveStatus recordMove(StartMoveRequest request) {
         try {
             long initialVersion = proposer.readLatestView().getVersion();
-            // A move that has already failed when the planner runs again must not start a second time.
-            return findLatestMove(
-                    proposer.updateState(view -> findLatestMove(view, request).getId() > initialVersion
-                                    && !findLatestMove(view, request).getError().isEmpty()
-                            ? ControlChange.getDefaultInstance()
-                            : MoveChanges.startMove(view, request)),
-                    request);
+            return findLatestMove(proposer.updateState(view -> planStart(view, request, initialVersion)), request);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw Status.UNAVAILABLE
                     .withDescription("the node is shutting down")
                     .asRuntimeException();
         }
+    }
+
+    /** A move that has already failed when the proposer plans again must not start a second time. */
+    private static ControlChange planStart(ControlView view, StartMoveRequest request, long initialVersion) {
+        MoveStatus latest = findLatestMove(view, request);
+        boolean hasFailed =
+                latest.getId() > initialVersion && !latest.getError().isEmpty();
+        return hasFailed ? ControlChange.getDefaultInstance() : MoveChanges.startMove(view, request);
     }
 
     private static MoveStatus findLatestMove(ControlView view, StartMoveRequest request) {

@@ -11,6 +11,8 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.server.launcher.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +80,28 @@ class MoveDriverTest {
             List<String> marketIds =
                     cluster.getState(1).query(view -> view.queries().listMarketIds());
             assertThat(marketIds).containsExactly("gsp", "south", "south-1");
+        }
+    }
+
+    @Test
+    void aMoveToAnUnreachableShardFailsAndCanBeRepeated() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.setUnreachableShardId(2);
+            cluster.moveMarkets(2);
+            assertThat(cluster.getAssignment().getMove().getError()).isEqualTo("no leader");
+
+            // A deposed leader that did reach the destination may still send its freeze.
+            cluster.commitStep(
+                    1,
+                    HandoffStep.newBuilder()
+                            .setMoveId(cluster.getAssignment().getMove().getId())
+                            .setFreeze(MarketMove.newBuilder().addMarketIds("north-1"))
+                            .build());
+            cluster.checkOwner(1);
+
+            cluster.setUnreachableShardId(0);
+            cluster.moveMarkets(2);
+            cluster.checkOwner(2);
         }
     }
 }

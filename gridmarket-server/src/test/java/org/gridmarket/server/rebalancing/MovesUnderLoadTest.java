@@ -21,6 +21,7 @@ import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.audit.Audit;
@@ -71,6 +72,7 @@ class MovesUnderLoadTest {
             assertThat(sentCount.get()).isEqualTo(results.size());
             assertThat(results).hasOnlyElementsOfType(CommandResult.Decided.class);
             checkRepeat(staleClient);
+            awaitForecastReservation(operator);
             subscribers.add(new Subscriber(staleClient, EventSelection.FROM_START.withFeeders(List.of(FEEDER_ID))));
             subscribers.add(new Subscriber(staleClient, EventSelection.FROM_START));
             long eventCount =
@@ -134,6 +136,18 @@ class MovesUnderLoadTest {
             assertThat(markets.join()).hasSize(5);
             assertThat(homeDevices.join()).hasSize(2);
             others.join();
+        }
+    }
+
+    /** A forecast becomes effective only after a summary has reached the root and its signal has come back. */
+    private static void awaitForecastReservation(GridClient client) throws InterruptedException {
+        BaseLoad load = new BaseLoad(TestClusters.CLOCK.startMillis() + 2 * BaseLoad.PERIOD_MILLIS, 12_345);
+        client.getOperations()
+                .apply(new Operation.SetBaseLoad(FEEDER_ID, List.of(load)))
+                .join();
+        while (client.getQueries().listMarkets().join().stream()
+                .anyMatch(market -> market.changeStatus().isPending())) {
+            Thread.sleep(20);
         }
     }
 

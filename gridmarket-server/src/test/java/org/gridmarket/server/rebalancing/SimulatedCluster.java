@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.EventAudit;
@@ -59,6 +60,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private long millisPerCall;
     private long nextSequence = 1;
     private int remainingCrashPoints = -1;
+    private int unreachableShardId;
 
     static final class CrashException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -93,6 +95,10 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
 
     void setMillisPerCall(long millis) {
         millisPerCall = millis;
+    }
+
+    void setUnreachableShardId(int shardId) {
+        unreachableShardId = shardId;
     }
 
     /** Each call has two crash points: before and after its commit. */
@@ -161,7 +167,10 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     }
 
     @Override
-    public HandoffProgress commitStep(int shardId, HandoffStep step) {
+    public HandoffProgress commitStep(int shardId, HandoffStep step) throws TimeoutException {
+        if (shardId == unreachableShardId) {
+            throw new TimeoutException("no leader");
+        }
         runCall(() -> applyEntry(
                 shardId,
                 LogEntry.newBuilder()
