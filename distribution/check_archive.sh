@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Builds the distribution archive from a clone of the last commit, deletes the clone, and runs the archive's demo.
+set -euo pipefail
+
+project_directory=$(git -C "$(dirname "${BASH_SOURCE[0]}")" rev-parse --show-toplevel)
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+git clone --quiet "file://$project_directory" source
+(cd source && mvn --batch-mode --quiet -Pdistribution -Dmaven.test.skip=true package)
+mkdir "unpacked archive"
+tar -x -z -f source/gridmarket-cli/target/gridmarket-*.tar.gz --strip-components 1 -C "unpacked archive"
+rm -rf source
+
+(cd "unpacked archive" && ls LICENSE docs/operations.md systemd/gridmarket.service && grep jraft-core THIRD-PARTY.txt)
+ln -s "unpacked archive/bin/gridmarket" gridmarket
+./gridmarket demo --duration-seconds 5

@@ -1,0 +1,39 @@
+# Trading again after lost log entries
+
+## Problem
+
+Escrow is safe because `granted` and `released` only grow. A restore or a forced recovery sets them back. `RecoveryTest`
+rolls one shard back under a 10 kW limit, with and without the rule below:
+
+| Case | Without the rule | With it |
+|---|---|---|
+| A feeder forgets a release, and is cut off | 15 kW sold | 10 kW |
+| A parent forgets a grant | 15 kW sold | 10 kW |
+| A feeder's message versions go back 100 s | Its parent ignores it, and it gets 5 kW of a free 10 | 10 kW |
+| The same feeder's quote versions | Reused | New |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A consistent cut across shards | Needs a pause or markers on every link, and does nothing for a forced recovery |
+| Set every allowance to zero | Curtails every fill in the subtree |
+| Freeze until each peer has reported its totals | Not enough. If a parent and a child lost the same release, they agree with each other, and both are wrong |
+| The same, then fit the exposure to the allowance, and resume from the root down | Chosen |
+
+The trigger is not an operation, which a command could overtake. The upper half of the Raft term already counts recoveries,
+so the first entry of such a term starts the recovery on every replica and in replay.
+
+Versions jump by the market time in milliseconds. A constant jump would repeat quote versions when one backup is restored twice.
+
+## What failed
+
+- A restored fill whose cancel was lost raises the feeder's floor above its allowance, which a parent reads as a request to
+  curtail siblings. A recovering market now caps its floor and curtails its own fills.
+- The randomized test rolls up to five shards back to different points, with lost, repeated and delayed messages. 2 of 3,000
+  seeds never resumed. A feeder had to curtail a buy that backed an obligation. Its raised floor stayed behind the deadband,
+  and a recovering parent grants only up to floors. A floor above the allowance is now always reported, and 10,000 seeds pass.
+
+## What it cannot do
+
+A lost fill is still followed by its device, and no market knows of it. Only the clients can repair that.
