@@ -26,6 +26,13 @@ A first design deleted a replica as soon as the latest control state did not ass
 shard can lose an assignment, and a current member would then delete its data. Deletion now needs the word of the
 shard's own leader.
 
+## Measured
+
+One run with 8,000 devices and a fleet, on seven processes with TLS on one busy 32-core machine. After SIGKILL of a node,
+the replacement began at 31.2 s, and the spare was given its last leadership at 34.2 s. The same run added a cell,
+rebalanced, took a backup, drained a node and restarted one with a renewed certificate. The audit was clean, and the replay
+held all 27,604 schedule changes that the fleet had received. The copy of a large shard has not been timed.
+
 ## New cells
 
 Listing new shards at once would block every call that asks all shards until their nodes start. They would also run with

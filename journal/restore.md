@@ -34,6 +34,11 @@ Versions jump by the market time in milliseconds. A constant jump would repeat q
   seeds never resumed. A feeder had to curtail a buy that backed an obligation. Its raised floor stayed behind the deadband,
   and a recovering parent grants only up to floors. A floor above the allowance is now always reported, and 10,000 seeds pass.
 
+## On real processes
+
+Six nodes ran a fleet. One node was killed, and 20 s later so were its two peers, so the forced recovery lost 20 s of three
+shards while the other cell kept its data. All markets had resumed at the first status check, 10 s later, and the audit was clean.
+
 ## What it cannot do
 
 A lost fill is still followed by its device, and no market knows of it. Only the clients can repair that.

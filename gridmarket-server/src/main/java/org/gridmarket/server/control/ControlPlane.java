@@ -160,6 +160,19 @@ public final class ControlPlane implements AutoCloseable {
     private void reconcileMembership() throws InterruptedException {
         Thread.sleep(RECONCILE_INTERVAL_MILLIS);
         Map<Integer, ReplicatedLog<?>> logs = getLocalLogs();
+
+        for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
+            membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
+        }
+        for (ShardLeader leader : listLeaders()) {
+            if (getView().getShard(leader.getReplica().getShardId()).getForming()) {
+                membership.finishForming(leader);
+            }
+        }
+        replaceDeadNodes(logs);
+    }
+
+    private void replaceDeadNodes(Map<Integer, ReplicatedLog<?>> logs) throws InterruptedException {
         List<String> deadNodeIds = failureDetector.listDeadNodeIds(
                 getView(), Maps.transformValues(logs, ReplicatedLog::getStatus), System.nanoTime());
         for (String deadNodeId : deadNodeIds) {
@@ -170,14 +183,6 @@ public final class ControlPlane implements AutoCloseable {
                         deadNodeId,
                         getView().getReplacementDelay().toSeconds());
                 replaceNode(deadNodeId);
-            }
-        }
-        for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
-            membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
-        }
-        for (ShardLeader leader : listLeaders()) {
-            if (getView().getShard(leader.getReplica().getShardId()).getForming()) {
-                membership.finishForming(leader);
             }
         }
     }
