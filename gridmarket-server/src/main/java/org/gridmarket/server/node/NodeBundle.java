@@ -31,7 +31,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
     private static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=70",
-            "-XX:InitialRAMPercentage=0",
+            // Each growth of the heap costs a full collection. Untouched pages use no memory.
+            "-Xms1536m",
             "-Xmn96m",
             "-XX:MetaspaceSize=128m",
             // The default inlining and loop optimization keep a node's only core compiling for minutes.
