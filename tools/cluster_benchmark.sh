@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Runs the benchmark on several machines. docs/benchmark.md has an example.
 #
-#   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,...
+#   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,... [CLOCK_START]
 #     Writes the program, this script and a new cluster's bundles, keys included. Copy the directory to every host.
+#     CLOCK_START defaults to the scenario's start. A later time brings the first slot boundary nearer.
 #
 #   DEPLOYMENT_DIRECTORY/cluster_benchmark.sh run HOST WORK_DIRECTORY [BENCH_OPTION...]
 #     On a server host, runs its node in the foreground, on new data if WORK_DIRECTORY has none.
@@ -11,7 +12,7 @@ set -euo pipefail
 
 script_path=$(readlink -f "${BASH_SOURCE[0]}")
 script_directory=$(dirname "$script_path")
-benchmark_clock_start=2027-01-12T18:00:00Z
+scenario_start=2027-01-12T18:00:00Z
 # The generator's own collector pauses and page faults would count as the cluster's latency.
 generator_java_options=(-XX:+UseShenandoahGC -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 -XX:+AlwaysPreTouch
   -XX:+UseTransparentHugePages)
@@ -22,8 +23,8 @@ exit_with_error() {
 }
 
 prepare_deployment() {
-  local deployment_directory=$1 server_hosts=$2 load_hosts=$3
-  "$script_directory/../gridmarket" cluster init --hosts "$server_hosts" --clock-start "$benchmark_clock_start" \
+  local deployment_directory=$1 server_hosts=$2 load_hosts=$3 clock_start=${4:-$scenario_start}
+  "$script_directory/../gridmarket" cluster init --hosts "$server_hosts" --clock-start "$clock_start" \
     --output-directory "$deployment_directory/cluster"
   cp -r "$script_directory/../.build/program" "$script_path" "$deployment_directory"
   tr , '\n' <<<"$server_hosts" >"$deployment_directory/server-hosts"
@@ -55,10 +56,10 @@ run_host() {
   exit_with_error "host '$host' is in neither server-hosts nor load-hosts of $script_directory"
 }
 
-if [ "${1:-}" = prepare ] && [ $# -eq 4 ]; then
+if [ "${1:-}" = prepare ] && [ $# -ge 4 ] && [ $# -le 5 ]; then
   prepare_deployment "${@:2}"
 elif [ "${1:-}" = run ] && [ $# -ge 3 ]; then
   run_host "${@:2}"
 else
-  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS' or 'run HOST WORK_DIRECTORY [BENCH_OPTION...]'"
+  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS [CLOCK_START]' or 'run HOST WORK_DIRECTORY [BENCH_OPTION...]'"
 fi

@@ -19,6 +19,7 @@ import grpc
 
 MEMBER_COUNT = 3
 VALUE_BYTES = 32
+START_TIMEOUT_SECONDS = 30
 
 
 def start_member(index: int, core: int, base_port: int, directory: str) -> subprocess.Popen[bytes]:
@@ -41,11 +42,20 @@ def start_member(index: int, core: int, base_port: int, directory: str) -> subpr
 
 def find_leader_address(base_port: int) -> str:
     endpoints = ",".join(f"127.0.0.1:{base_port + index}" for index in range(MEMBER_COUNT))
-    command = ["etcdctl", f"--endpoints={endpoints}", "--command-timeout=30s", "endpoint", "status", "--write-out=json"]
+    command = ["etcdctl", f"--endpoints={endpoints}", "endpoint", "status", "--write-out=json"]
     for member in json.loads(subprocess.check_output(command)):
         if member["Status"].get("leader") == member["Status"]["header"]["member_id"]:
             return str(member["Endpoint"])
     raise RuntimeError(f"none of the members at {endpoints} is the leader")
+
+
+def wait_until_writable(base_port: int) -> None:
+    """Members refuse requests until they have a leader and have agreed on a version."""
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    command = ["etcdctl", f"--endpoints=127.0.0.1:{base_port}", "put", "ready", "true"]
+    while (result := subprocess.run(command, capture_output=True, text=True, check=False)).returncode != 0:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"etcd accepts no put after {START_TIMEOUT_SECONDS} s: {result.stderr}")
 
 
 def encode_field(number: int, payload: bytes) -> bytes:
@@ -55,7 +65,7 @@ def encode_field(number: int, payload: bytes) -> bytes:
 
 def encode_transaction(generator: random.Random, key_count: int, put_count: int) -> bytes:
     """Encodes a TxnRequest, in which each `success` operation (field 2) is a `request_put` (field 2)."""
-    keys = (f"device-{generator.randrange(key_count)}".encode() for _ in range(put_count))
+    keys = (f"device-{number}".encode() for number in generator.sample(range(key_count), put_count))
     puts = (encode_field(1, key) + encode_field(2, generator.randbytes(VALUE_BYTES)) for key in keys)
     return b"".join(encode_field(2, encode_field(2, put)) for put in puts)
 
@@ -105,6 +115,7 @@ def main() -> None:
             member = members.enter_context(start_member(index, cores[index], options.base_port, directory))
             members.callback(member.kill)
         os.sched_setaffinity(0, cores[MEMBER_COUNT:])
+        wait_until_writable(options.base_port)
         print(json.dumps(asyncio.run(measure_load(find_leader_address(options.base_port), options))))
 
 
