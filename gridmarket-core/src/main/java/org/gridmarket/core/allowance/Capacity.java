@@ -5,7 +5,6 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
@@ -23,6 +22,7 @@ import org.gridmarket.core.time.Horizon;
  */
 public final class Capacity {
     private static final long NO_EXCESS = Long.MAX_VALUE;
+    private static final int SOLAR_DAY_HOURS = 8;
 
     private final Horizon horizon;
     private final LimitSchedule limits;
@@ -142,21 +142,24 @@ public final class Capacity {
                 onChange.accept(row);
             }
         }
-        Direction.BOTH.forEach(this::computeDailyWh);
+        computeDailyWh();
     }
 
-    private void computeDailyWh(Direction direction) {
+    private void computeDailyWh() {
         int forecastSlotCount =
                 horizon.countSlotsBefore(Math.max(ownForecast.getEndMillis(), childrenForecast.getEndMillis()) / 1000);
         int slotCount = forecastSlotCount == 0 ? horizon.getSlotCount() : forecastSlotCount;
-        long totalWatts = 0;
+        long totalImportWatts = 0;
+        long minExportWatts = Limits.MAX_FLEXIBLE_WATTS;
         for (int slot = 0; slot < slotCount; slot++) {
-            totalWatts += Math.max(0, getWatts(Horizon.toRow(slot, direction)));
+            totalImportWatts += Math.max(0, getWatts(Horizon.toRow(slot, Direction.IMPORT)));
+            minExportWatts = IntegerMath.clamp(getWatts(Horizon.toRow(slot, Direction.EXPORT)), 0, minExportWatts);
         }
-        dailyWh[direction.getIndex()] = Units.computeEnergyWh(totalWatts / slotCount, Horizon.SECONDS_PER_DAY);
+        dailyWh[Direction.IMPORT.getIndex()] = totalImportWatts / slotCount * 24;
+        dailyWh[Direction.EXPORT.getIndex()] = minExportWatts * SOLAR_DAY_HOURS;
     }
 
-    /** Returns a day's energy at the mean capacity of the slots that the forecast covers. */
+    /** Estimates a day's headroom. Buys spread over the whole day, but sells crowd into the hours of solar export. */
     public long getDailyWh(Direction direction) {
         return dailyWh[direction.getIndex()];
     }

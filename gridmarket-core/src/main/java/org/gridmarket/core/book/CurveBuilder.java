@@ -162,7 +162,8 @@ final class CurveBuilder {
         if (rentLevel < RentLadder.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else if (horizon.isRanked(slot)) {
-            demand.addRanked(slot, book.rationing.computeRank(order), (int) watts);
+            demand.addRanked(
+                    slot, matcher.yieldsPartSlot(order, slot) ? 0 : book.rationing.computeRank(order), (int) watts);
         } else {
             demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
         }

@@ -79,7 +79,7 @@ public final class Feeder implements Allocator {
     @Override
     public void review() {
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            book.maker.setExpectedRent(row, book.shortages.getExpectedRent(row), book.shortages.getBindingDepth(row));
+
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
             curtailer.checkRow(row);
         }

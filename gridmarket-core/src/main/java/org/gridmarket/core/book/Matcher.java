@@ -5,7 +5,9 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.time.Horizon;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
@@ -35,12 +37,21 @@ final class Matcher {
 
     /** Fills what it can of the order in the open transaction, at no worse than the prices of {@code quoteVersion}. */
     void fill(int order, long quoteVersion) {
+        fillSegments(order, quoteVersion, false);
+    }
+
+    /** Fills the order while others wait, so that it {@linkplain #yieldsPartSlot yields part slots} at the gate too. */
+    void fillAheadOfOthers(int order) {
+        fillSegments(order, Command.NO_QUOTE, true);
+    }
+
+    private void fillSegments(int order, long quoteVersion, boolean rationing) {
         if (orders.getUnfilledWh(order) == 0) {
             return;
         }
         long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
-        collectSegments(order, quoteVersion, advanceWh <= 0);
+        collectSegments(order, quoteVersion, advanceWh <= 0, rationing);
 
         while (segments.size() > 0 && orders.getUnfilledWh(order) > 0 && !schedule.isFull()) {
             int segment = segments.pollCheapest();
@@ -71,7 +82,7 @@ final class Matcher {
 
     /** Returns a lower bound on what {@link #fill} would add to the workspace's schedule, which holds {@code filledWh}. */
     long computeFillableWh(int order, long filledWh, long quoteVersion) {
-        collectSegments(order, quoteVersion, false);
+        collectSegments(order, quoteVersion, false, false);
         long limitedWh = 0;
         long unlimitedWh = 0;
         for (int segment = 0; segment < Math.min(segments.size(), Schedule.MAX_SIZE - schedule.size()); segment++) {
@@ -115,7 +126,7 @@ final class Matcher {
                 : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
     }
 
-    private void collectSegments(int order, long quoteVersion, boolean deferred) {
+    private void collectSegments(int order, long quoteVersion, boolean deferred, boolean rationing) {
         segments.clear();
         homeBookings.load(book, order);
         long windowStart = book.getWindowStart(order);
@@ -126,8 +137,10 @@ final class Matcher {
             int cost = Math.max(book.offers.getCost(row), homeBookings.getCostFloor(slot));
             if (book.offers.isOpenTo(row, orders.getLevel(order))
                     && !(deferred && book.offers.isLimitedByAdvanceShare(row))
-                    && cost <= getMaxCost(order, slot, quoteVersion)) {
+                    && cost <= getMaxCost(order, slot, quoteVersion)
+                    && !((rationing || !horizon.hasReachedGate(slot)) && yieldsPartSlot(order, slot))) {
                 long start = Math.max(windowStart, horizon.getStartSecond(slot));
+
                 fill = collectSlotSegments(
                         slot, start, Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)), cost, fill);
             }
@@ -179,5 +192,25 @@ final class Matcher {
         long completeWatts =
                 Units.computePowerWatts(Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
         return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
+    }
+
+    /**
+     * Returns whether the order leaves {@code slot} to others because its window covers only part of it and headroom is
+     * scarce: a fill takes headroom for the whole slot. An early end is harmless once the slot is ranked, because the
+     * headroom returns to the queue when the fill ends. Gold and windows under two slots never yield.
+     */
+    boolean yieldsPartSlot(int order, int slot) {
+        boolean startsLate =
+                orders.getEarliestStart(order) > Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        boolean endsEarly = orders.getDeadline(order) < horizon.getEndSecond(slot) && !horizon.isRanked(slot);
+        if (!(startsLate || endsEarly)
+                || orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
+                || orders.getDeadline(order) - orders.getEarliestStart(order) < 2L * horizon.getSlotSeconds()) {
+            return false;
+        }
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        return book.maker.getRentLevel(row) == RentLadder.TOP_LEVEL
+                || (book.offers.isLimitedByAdvanceShare(row)
+                        && book.rationing.computeAdvanceLimitWh(order) < orders.getEnergyWh(order));
     }
 }

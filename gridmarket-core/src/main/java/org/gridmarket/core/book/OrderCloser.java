@@ -54,7 +54,7 @@ final class OrderCloser {
             if (watts > 0
                     && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
                 deniedWh = Units.computeEnergyWh(watts, end - start) / homeBookings.getWaitingOrderCount();
-                book.shortages.recordDenial(row, book.maker.getBindingDepth(row));
+                book.shortages.recordDenial(row);
             }
         }
         orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));

@@ -80,14 +80,25 @@ final class QueueServer {
                 && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
-        for (int index = 0; index < candidates.size(); index++) {
-            int order = candidates.get(index);
-            if (canBook.test(order)) {
+        // The second pass gives what is left to the orders that yielded a part slot in the first.
+        for (int index = 0; index < 2 * candidates.size(); index++) {
+            int order = candidates.get(index % candidates.size());
+            boolean firstPass = index < candidates.size();
+            if ((firstPass || startsInGateSlot(order)) && canBook.test(order)) {
                 trader.begin(order);
-                matcher.fill(order, Command.NO_QUOTE);
+                if (firstPass) {
+                    matcher.fillAheadOfOthers(order);
+                } else {
+                    matcher.fill(order, Command.NO_QUOTE);
+                }
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
+    }
+
+    private boolean startsInGateSlot(int order) {
+        return orders.getEarliestStart(order) > book.horizon.getTradingSecond()
+                && book.horizon.hasReachedGate(book.getFirstSlot(order));
     }
 
     private boolean canBookAny(int order, int[] rows) {

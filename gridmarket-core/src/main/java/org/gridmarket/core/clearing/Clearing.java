@@ -235,7 +235,7 @@ public final class Clearing implements Allocator {
         if (horizon.hasReachedGate(slot) && sum.get(Summary.BAND_POINTS) > Math.max(0, ownLimit)) {
             outlook.recordRationing(Horizon.toDirection(row));
         }
-        quotes.setRent(row, RentLadder.computeRent(boundary, row, rentLevel, 0));
+        quotes.setRent(row, RentLadder.computeRent(boundary, row, rentLevel));
 
         boolean binding = rentLevel > 0
                 ? rentLevel > boundary.getRentLevel(row)

@@ -16,9 +16,7 @@ public enum Parameter {
     /** The price below which export rent is cut. */
     PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
     /** The rent at full utilisation, where rank takes over from price. */
-    MAX_CURVE_RENT(10_000, 0, Limits.MAX_PRICE),
-    /** The opening rent of a slot that is short every day. */
-    EXPECTED_RENT(5000, 0, Limits.MAX_PRICE),
+    MAX_CURVE_RENT(2000, 0, Limits.MAX_PRICE),
     /** The share of an allowance that each level may book at the full lead time. */
     GOLD_OPEN_PERMILLE(850, 100, 1000),
     SILVER_OPEN_PERMILLE(700, 100, 1000),
@@ -28,11 +26,10 @@ public enum Parameter {
     /** 1 ranks the queue by level and shortfall; 0 ranks it by waiting time. */
     RANK_BY_SHORTFALL(1, 0, 1),
     /** The weight of silver's shortfall in a rank; bronze's is 1. */
-    SILVER_WEIGHT(4, 1, 1000),
+    SILVER_WEIGHT(4, 1, 20),
     /** The share of a home's history that is forgotten each day. */
     SHORTFALL_DECAY_PERMILLE(70, 1, 1000),
-    /** The share of its remaining window in which a rank assumes that a queued order will be served. */
-    EXPECTED_SERVICE_PERMILLE(400, 0, 1000),
+
     /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
     ADVANCE_SHARE_GAIN(5, 0, 1000),
     /** The typical daily demand, as a share of a day's headroom, above which a new market expects a shortage. */

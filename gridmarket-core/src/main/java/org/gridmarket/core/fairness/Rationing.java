@@ -17,7 +17,7 @@ public final class Rationing {
     /** The rank of a release that waits for headroom, above every order. */
     public static final int RELEASE_RANK = Integer.MAX_VALUE;
 
-    /** The 0.01 in {@code rank = weight * (0.01 + shortfall)}. */
+    /** The 0.01 in {@code rank = weight * (0.01 + unserved / served)}. */
     private static final int BASE_PRIORITY_PPM = 10_000;
 
     /** The projected surplus at which an order has half the base priority. */
@@ -25,6 +25,15 @@ public final class Rationing {
 
     /** Every home's history includes this much demand at its level's mean shortfall, so a new home starts there. */
     private static final int PRIOR_WH = 2000;
+
+    /** The rest of a window is expected to deliver this much of its even share, which favours short windows. */
+    private static final int PACE_PERCENT = 130;
+
+    /** It is never expected to deliver more than full power for this share of its length. */
+    private static final int MAX_DUTY_PERCENT = 80;
+
+    /** Keeps the odds of a home that has had nothing finite, at 50. */
+    private static final int MIN_SERVED_PPM = 20_000;
 
     private final Boundary boundary;
     private final Rules rules;
@@ -60,12 +69,14 @@ public final class Rationing {
         }
         long feasibleWh = orders.getDeniedWh(order) + computeWindowWh(order, orders.getWaitingSince(order));
         long lackingWh = Math.min(orders.getUnfilledWh(order), feasibleWh);
-        long expectedWh = computeWindowWh(order, nowSecond)
-                * rules.get(Parameter.EXPECTED_SERVICE_PERMILLE)
-                / IntegerMath.PERMILLE;
-        return toRank(
-                orders.getLevel(order),
-                computeShortfallPpm(order, lackingWh - expectedWh, lackingWh + orders.getFilledWh(order)));
+        long demandWh = lackingWh + orders.getFilledWh(order);
+        long remainingWh = computeWindowWh(order, nowSecond);
+        long pacedWh =
+                IntegerMath.scale(demandWh * PACE_PERCENT / 100, remainingWh, Math.max(1, computeWindowWh(order, 0)));
+        long expectedWh = Math.min(
+                pacedWh * (IntegerMath.PPM - computeLevelShortfallPpm(order)) / IntegerMath.PPM,
+                remainingWh * MAX_DUTY_PERCENT / 100);
+        return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
     }
 
     /** Returns the energy that the order could take at full power from {@code fromSecond} on. */
@@ -76,7 +87,7 @@ public final class Rationing {
 
     private int toRank(int level, long shortfallPpm) {
         long priority = shortfallPpm >= 0
-                ? BASE_PRIORITY_PPM + shortfallPpm
+                ? BASE_PRIORITY_PPM + shortfallPpm * IntegerMath.PPM / (IntegerMath.PPM + MIN_SERVED_PPM - shortfallPpm)
                 : (long) BASE_PRIORITY_PPM * HALVING_SURPLUS_PPM / (HALVING_SURPLUS_PPM - shortfallPpm);
         return (int)
                 switch (ServiceLevel.ALL.get(level)) {

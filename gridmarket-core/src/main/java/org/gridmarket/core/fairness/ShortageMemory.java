@@ -1,7 +1,6 @@
 package org.gridmarket.core.fairness;
 
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -13,10 +12,9 @@ import org.gridmarket.core.time.Horizon;
  */
 public final class ShortageMemory {
     private static final int FREQUENCY_PERMILLE = 0;
-    private static final int BINDING_DEPTH = 1;
 
     /** The outcome of the slot's latest occurrence. */
-    private static final int OUTCOME = 2;
+    private static final int OUTCOME = 1;
 
     private static final int UNOBSERVED = 0;
     private static final int RECORDED = 1;
@@ -31,7 +29,7 @@ public final class ShortageMemory {
 
     public ShortageMemory(Horizon horizon) {
         this.horizon = horizon;
-        slots = new Table(Horizon.SECONDS_PER_DAY / horizon.getSlotSeconds() * Horizon.ROWS_PER_SLOT, 3);
+        slots = new Table(Horizon.SECONDS_PER_DAY / horizon.getSlotSeconds() * Horizon.ROWS_PER_SLOT, 2);
     }
 
     /** Maps a row of the horizon, or of the day before it, to its row of the day. */
@@ -52,16 +50,6 @@ public final class ShortageMemory {
                 || slots.get(dayRow, FREQUENCY_PERMILLE) >= MIN_FREQUENCY_PERMILLE;
     }
 
-    public int getExpectedRent(int row) {
-        long fullRent = horizon.getRules().get(Parameter.EXPECTED_RENT);
-        return (int) (fullRent * slots.get(toDayRow(row), FREQUENCY_PERMILLE) / IntegerMath.PERMILLE);
-    }
-
-    /** Returns the depth of the market that last caused the shortage, and so earns the expected rent. */
-    public int getBindingDepth(int row) {
-        return slots.get(toDayRow(row), BINDING_DEPTH);
-    }
-
     /** Starts a new occurrence of the slot of {@code row}, which has just become the current one. */
     public void recordOccurrence(int row) {
         int dayRow = toDayRow(row);
@@ -70,9 +58,8 @@ public final class ShortageMemory {
         observedRowCount = Math.min(observedRowCount + 1, slots.getRowCount());
     }
 
-    public void recordDenial(int row, int bindingDepth) {
+    public void recordDenial(int row) {
         slots.set(toDayRow(row), OUTCOME, DENIED);
-        slots.set(toDayRow(row), BINDING_DEPTH, bindingDepth);
     }
 
     /** Records that an order whose window began at {@code startSecond} has expired unserved. */

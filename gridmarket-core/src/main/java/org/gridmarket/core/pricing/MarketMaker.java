@@ -14,17 +14,15 @@ import org.gridmarket.core.time.Horizon;
  * of that function, so no round trip gains money. Energy, not power, moves the price: a short fill moves it little.
  *
  * <pre>price = energy price + import rent - export rent
- * rent  = max(own level, boundary level) on the {@link RentLadder} + expected rent</pre>
+ * rent  = max(own level, boundary level) on the {@link RentLadder} </pre>
  *
- * From the gate on, the own level is the one that clears the real queue, and there is no expected rent.
+ * From the gate on, the own level is the one that clears the real queue.
  */
 public final class MarketMaker {
     /** The net energy in the row's direction; the two rows of a slot hold opposite values. */
     private static final int NET_WH = 0;
 
     private static final int GATE_LEVEL = 1;
-    private static final int EXPECTED_RENT = 2;
-    private static final int EXPECTED_RENT_DEPTH = 3;
 
     private final Boundary boundary;
     private final Horizon horizon;
@@ -35,7 +33,7 @@ public final class MarketMaker {
         this.boundary = boundary;
         this.ledger = ledger;
         horizon = boundary.getHorizon();
-        rows = new Table(horizon.getRowCount(), 4);
+        rows = new Table(horizon.getRowCount(), 2);
     }
 
     /** Sets the level that clears the queue, and returns whether it changed. */
@@ -43,11 +41,6 @@ public final class MarketMaker {
         boolean changed = rows.get(row, GATE_LEVEL) != level;
         rows.set(row, GATE_LEVEL, level);
         return changed;
-    }
-
-    public void setExpectedRent(int row, int rent, int depth) {
-        rows.set(row, EXPECTED_RENT, horizon.isRanked(Horizon.toSlot(row)) ? 0 : rent);
-        rows.set(row, EXPECTED_RENT_DEPTH, depth);
     }
 
     /** Returns the net energy of {@code row} as mean power over its slot, or 0 if it flows the other way. */
@@ -62,6 +55,10 @@ public final class MarketMaker {
                 findLevel(
                         row,
                         rows.get(row, NET_WH) - (long) Horizon.toDirection(row).getIndex()));
+    }
+
+    public int getRentLevel(int row) {
+        return findLevel(row, rows.get(row, NET_WH));
     }
 
     /** Returns the depth of the market that constrains {@code row}: an ancestor that signals scarcity, or the feeder. */
@@ -141,16 +138,16 @@ public final class MarketMaker {
     private long chargeRent(int row, int energyWh, boolean crossed) {
         int slot = Horizon.toSlot(row);
         int level = boundary.getRentLevel(row);
-        long boundaryAmount = (long) energyWh * RentLadder.computeRent(boundary, row, level, 0);
-        long expectedAmount = (long) energyWh * computeRent(row, level) - boundaryAmount;
+        long boundaryAmount = (long) energyWh * computeRent(row, level);
+
         long netWh = rows.get(row, NET_WH);
         long ownAmount =
                 crossed ? 0 : computeCumulativeOwnRent(row, netWh + energyWh) - computeCumulativeOwnRent(row, netWh);
         rows.add(row, NET_WH, energyWh);
         ledger.postRent(slot, boundary.getBindingDepth(row), boundaryAmount);
-        ledger.postRent(slot, rows.get(row, EXPECTED_RENT_DEPTH), expectedAmount);
+
         ledger.postRent(slot, boundary.getDepth(), ownAmount);
-        return boundaryAmount + expectedAmount + ownAmount;
+        return boundaryAmount + ownAmount;
     }
 
     /** Returns the integral, up to {@code netWh}, of the rent above the boundary's. */
@@ -190,7 +187,7 @@ public final class MarketMaker {
     }
 
     private int computeRent(int row, int level) {
-        return RentLadder.computeRent(boundary, row, level, rows.get(row, EXPECTED_RENT));
+        return RentLadder.computeRent(boundary, row, level);
     }
 
     public void closeSlot() {

@@ -17,13 +17,13 @@ public final class RentLadder {
 
     private RentLadder() {}
 
-    /** Returns the rent of {@code level} plus {@code expectedRent}, cut so that the price stays inside the operator's caps. */
-    public static int computeRent(Boundary boundary, int row, int level, int expectedRent) {
-        if (level == 0 && expectedRent == 0) {
+    /** Returns the rent of {@code level}, cut so that the price stays inside the operator's caps. */
+    public static int computeRent(Boundary boundary, int row, int level) {
+        if (level == 0) {
             return 0;
         }
         Rules rules = boundary.getHorizon().getRules();
-        long rent = (long) rules.get(Parameter.MAX_CURVE_RENT) * level * level / (TOP_LEVEL * TOP_LEVEL) + expectedRent;
+        long rent = (long) rules.get(Parameter.MAX_CURVE_RENT) * level * level / (TOP_LEVEL * TOP_LEVEL);
         int energyPrice = boundary.getEnergyPrice(row);
         int maxRent = Horizon.toDirection(row) == Direction.IMPORT
                 ? rules.get(Parameter.PRICE_CAP) - energyPrice

@@ -56,7 +56,6 @@ class ExtremeValuesTest {
                         Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS)
                 .set(Parameter.HORIZON_HOURS, 1)
                 .set(Parameter.MAX_CURVE_RENT, drawValue(1, Limits.MAX_PRICE))
-                .set(Parameter.EXPECTED_RENT, drawValue(0, Limits.MAX_PRICE))
                 .set(Parameter.PRICE_CAP, drawValue(0, Limits.MAX_PRICE))
                 .set(Parameter.PRICE_FLOOR, drawValue(0, -Limits.MAX_PRICE))
                 .set(Parameter.GATE_SECONDS, drawValue(0, 1800));

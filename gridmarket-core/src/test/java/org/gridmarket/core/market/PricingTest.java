@@ -8,7 +8,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -18,7 +17,6 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
-import org.gridmarket.core.view.Quote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,20 +119,5 @@ class PricingTest {
         assertThat(grid.getEvents())
                 .extracting(RecordedEvent::status)
                 .containsExactly(OrderStatus.FILLED, OrderStatus.QUEUED);
-    }
-
-    @Test
-    void slotThatEndedInShortageOpensDearerNextDay() {
-        TestGrid grid = GridBuilder.describeFeeder(2000)
-                .set(Parameter.EXPECTED_RENT, 5000)
-                .setSuppliedHours(48)
-                .build();
-        grid.place("a", buy(5000));
-        IntStream.rangeClosed(1, 46).forEach(slot -> grid.advanceTo(toSlotMillis(slot)));
-
-        assertThat(grid.getQuote("feeder").slots())
-                .filteredOn(price -> price.importRent() > 0)
-                .extracting(Quote.SlotPrice::startMillis)
-                .containsExactly(toSlotMillis(49));
     }
 }
