@@ -101,7 +101,7 @@ class AuditTest {
             MoreFiles.deleteRecursively(dataDirectory.resolve("c"));
             startNodes(cluster, MarketShard.RULES_VERSION);
             submitForAllDevices(client, 2, 17_000);
-            cluster.awaitHistory("c", FAR_SHARD);
+            TestGrid.SHARD_IDS.forEach(shardId -> cluster.awaitHistory("c", shardId));
             cluster.takeSnapshots();
             writeResults(client, directory.resolve("expected"));
         }
