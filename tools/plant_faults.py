@@ -27,7 +27,8 @@ class PlantedBug:
     expected_promises: tuple[str, ...]
 
 
-LOST_DATA = ("DURABILITY", "EXACTLY_ONCE", "EVENT_ORDER", "LINEARIZABLE_READS")
+# A shard that has lost entries also issues their quote versions again. The run ends at whichever shows first.
+LOST_DATA = ("QUOTES", "DURABILITY", "EXACTLY_ONCE", "EVENT_ORDER", "LINEARIZABLE_READS")
 BUGS = {
     # The leader counts an entry as replicated as soon as it has sent it.
     "acknowledge-before-commit": PlantedBug(

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes of each future reach a callback.
 public final class RaftEndpoint {
     private static final int MAX_QUEUED_REQUESTS = 256;
+    private static final int ELECTION_TIMEOUTS_PER_DISK_STALL = 3;
 
     private record LeaderContact(String leaderId, long receivedNanos) {}
 
@@ -81,9 +82,10 @@ public final class RaftEndpoint {
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
-        CompletableFuture<ByteString> response = request instanceof RequestVoteRequest vote && !mayCampaign(vote)
+        CompletableFuture<ByteString> response = isDiskStalled()
+                        || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
                 ? CompletableFuture.failedFuture(
-                        new IOException("cannot campaign while catching up or deferring to a rival"))
+                        new IOException("the replica has a stalled disk, is catching up, or defers to a rival"))
                 : context.transport().sendRequest(peerId, ChannelType.RAFT, RaftMessages.encode(request), timeout);
         response.whenCompleteAsync(
                 (payload, error) -> {
@@ -97,6 +99,12 @@ public final class RaftEndpoint {
                     }
                 },
                 executor);
+    }
+
+    /** A leader on a stalled disk stops sending, or its heartbeats would keep it in office even if it can apply nothing. */
+    private boolean isDiskStalled() {
+        return context.storage().log().getAppendWaitNanos()
+                > ELECTION_TIMEOUTS_PER_DISK_STALL * context.electionTimeout().toNanos();
     }
 
     private boolean mayCampaign(RequestVoteRequest vote) {

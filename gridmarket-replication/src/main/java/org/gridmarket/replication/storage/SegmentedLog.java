@@ -25,6 +25,7 @@ public final class SegmentedLog implements Closeable {
     private final NavigableMap<Long, LogRecord> membershipRecords = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, LogRecord> cachedRecords = new TreeMap<>();
     private volatile LogPosition lastPosition = LogPosition.EMPTY;
+    private volatile @Nullable Long appendStartNanos;
 
     private SegmentedLog(Path directory, long segmentBytes) {
         this.directory = directory;
@@ -122,6 +123,7 @@ public final class SegmentedLog implements Closeable {
         if (!isEmpty() && firstIndex != lastPosition.index() + 1) {
             throw new IOException(directory + ": cannot append index " + firstIndex + " after " + lastPosition);
         }
+        appendStartNanos = System.nanoTime();
         Segment segment = getLastSegment();
         if (segment == null || segment.getSizeBytes() - FileFormat.EMPTY_BLOCK_BYTES > segmentBytes) {
             segment = Segment.create(directory, firstIndex);
@@ -130,7 +132,14 @@ public final class SegmentedLog implements Closeable {
             }
         }
         segment.appendRecords(records);
+        appendStartNanos = null;
         publishRecords(records);
+    }
+
+    /** Returns for how long the present append has waited for the disk, or 0 if there is none. */
+    public long getAppendWaitNanos() {
+        Long startNanos = appendStartNanos;
+        return startNanos == null ? 0 : System.nanoTime() - startNanos;
     }
 
     private synchronized @Nullable Segment getLastSegment() {

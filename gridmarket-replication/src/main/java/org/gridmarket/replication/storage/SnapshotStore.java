@@ -65,7 +65,8 @@ public final class SnapshotStore {
     StoredSnapshot stageSnapshot(SnapshotManifest manifest) throws IOException {
         deleteStagedSnapshot();
         StoredSnapshot staged = new StoredSnapshot(getStagingDirectory(), manifest);
-        DurableFiles.createDirectories(getSharedDirectory());
+        // No fsync here, on the apply thread: the commit syncs both directories.
+        Files.createDirectories(getSharedDirectory());
         Files.createDirectories(staged.getStateDirectory(manifest.getIndex()));
         return staged;
     }
@@ -84,6 +85,7 @@ public final class SnapshotStore {
         StoredSnapshot committed =
                 new StoredSnapshot(directory.resolve(DurableFiles.formatIndex(index)), staged.manifest());
         staged.saveManifest();
+        DurableFiles.syncPath(directory);
         DurableFiles.moveAtomically(staged.directory(), committed.directory());
         synchronized (this) {
             latest = committed;

@@ -1,9 +1,11 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,8 @@ import org.gridmarket.server.shard.ShardDirectory;
  * written last, so an interrupted backup cannot be restored.
  */
 public record ClusterBackup(Path directory) {
+    private static final int LEADER_POLL_COUNT = 20;
+    private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STATE_FILE_NAME = "control-state.bin";
     private static final String OWNER_ID = "backup";
 
@@ -129,10 +133,23 @@ public record ClusterBackup(Path directory) {
         return ShardDirectory.of(getShardsDirectory(), shardId).getLogDirectory();
     }
 
+    /** Returns the shards once each has a leader, or as they are after several election timeouts. */
+    private static List<ShardStatus> awaitLeaders(ClusterMaintenance cluster) {
+        for (int attempt = 1; ; attempt++) {
+            List<ShardStatus> shards = cluster.readStatus().getShardsList();
+            if (attempt == LEADER_POLL_COUNT
+                    || shards.stream()
+                            .noneMatch(shard -> shard.getLeaderNodeId().isEmpty())) {
+                return shards;
+            }
+            Uninterruptibles.sleepUninterruptibly(LEADER_POLL_INTERVAL);
+        }
+    }
+
     /** Starts all snapshots at once, so that the shards' states are close in time. */
     private static Map<Integer, RemoteSnapshot> exportSnapshots(ClusterMaintenance cluster) {
         Map<Integer, CompletableFuture<RemoteSnapshot>> requests = new TreeMap<>();
-        for (ShardStatus shard : cluster.readStatus().getShardsList()) {
+        for (ShardStatus shard : awaitLeaders(cluster)) {
             int shardId = shard.getAssignment().getId();
             String leaderId = shard.getLeaderNodeId();
             if (leaderId.isEmpty()) {

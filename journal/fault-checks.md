@@ -1,0 +1,70 @@
+# Checking real processes from the clients' side
+
+## Problem
+
+The engine's simulation has no disk, socket or thread, and the replication tests have no market. `audit` reads only the
+logs, so it cannot see an acknowledged entry that all replicas have forgotten. Something had to compare what clients were told
+with what the cluster kept. [docs/promises.md](../docs/promises.md) has the result and the current figures.
+
+## Options
+
+The rejected ones were ruled out by argument.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How is a history judged? | Online, with one hash per event. Each device has one writer and gapless sequences, so the only legal order is known | A linearizability search, which needs a model of the market and short histories |
+| What was a parent's flow? | Per feeder, the range of values between a sample's start and the delivery of all that a later read covers. The ranges' sum must overlap the limits | Summing by arrival or by market time: a delayed release or a skewed clock looks like an overload |
+| How do partitions work? | A proxy per directed link, which holds bytes and delivers them late. A preloaded `connect` redirects to it | Packet filters need root. An address override would be a test switch in the product |
+| How do disks fail? | The same library fails or delays `write` and `fsync`, and journals each file's synced size, so a power loss can cut the rest | A small tmpfs needs root, and cannot fail an fsync |
+| What is a failover time? | The longest wait of any command at an affected feeder, from its intended send time | The time to a new leader, which omits the client's search and the backlog |
+
+## What it found
+
+No run has shown a lost, duplicated or reordered command, or an overload. These defects did appear:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Failovers of 3.8 and 6.1 s | Split votes, sometimes twice in a row. Both followers time out together and grant each other's pre-vote | `PreVoteArbiter`: the lower node id proceeds, and the other waits 250 ms. Vote timeouts fell from 23 in 200 faults to 1 in the next 124, and none in 100 kills and pauses. The machine was busier before the change |
+| A stalled disk stopped a shard for 4.5 s, although a leader needs no fsync of its own to commit | By the logs and the library's source: another shard wrote a vote under the library's lock, and a status request waited for that lock on an event loop | A replica's status takes no lock |
+| A node that restarted on a full disk exited and stayed down (seed 6) | It could not write its process id | It retries every 2 s. The same seed passes |
+| A stalled disk stopped a shard for the whole 90 s timeout (seed 13) | A regression from the shared directory below: the first snapshot fsynced it on the apply thread. The leader's heartbeats continued, so nobody replaced it | That fsync moved to the background. A leader whose append has waited 3 s also stops sending, whatever else is blocked |
+| A backup failed because another cell was electing a leader (seed 12) | It read the status once | It waits up to 10 s for leaders |
+
+Reading the replication module for the list of promises found more:
+
+| Defect | Fix |
+|---|---|
+| A replica with one damaged file discarded its whole log, even if it held the only copy of an entry | It waits for a peer with a log as complete. A log that no longer loads has no known end, so two faults at once can still lose entries |
+| A byte flipped in an archive file stayed unnoticed until a peer needed the file. Each snapshot verified one random file | `SnapshotScrubber` verifies all of them after a start and daily |
+| Each snapshot linked every retained file again, and an import read them all | One shared directory, named by content. With 10,000 history files a snapshot took 613, 804 and 708 ms, and now takes 45, 57 and 46 ms, run alternately. The manifest still grows with the count |
+| Any certificate of the cluster could act as any node | Both ends compare the common name with the node id |
+| The library took SIGUSR2 from Flight Recorder | `SignalGuard` |
+| A replay can end in entries that nobody saw | Not removable: an entry on one disk is either in flight or acknowledged with its other copy rolled back. `replay` keeps them and prints their number |
+
+The earlier benchmark's failovers of 1.8 and 2.5 s fit a split vote. Its 14 s stall has no logs and did not recur after a single
+kill. `OVERLAPPING` produces such waits when a node dies while another is still starting, which is the rejoin gate's price.
+
+## Review of a changed test
+
+"Keep test reads from overlapping a snapshot restore" changed `RandomFaultTest`'s fixture after a failure. A model that had
+not written it reviewed the change, and found it as strict. The assertion, seeds, workload and timeouts are the same. The lock
+excludes only the state between `clear()` and the end of one restore; a restore that lost values would still fail, because the
+copy is not retried. The product has no such race: `ShardState` is closed before a restore and replaced whole.
+
+## Wrong guesses
+
+- That the clients' samples would catch a regrant before release. The overloads that the audit listed were about 0.5% and
+  brief, and only the audit saw them; in a second run the samples did. Both checks stay.
+- That a missing fsync would show as a changed event. The stream failed first, on a position that no longer existed, and was
+  reported as a failure to recover. It now counts as lost data. In the next run a reissued quote version showed first, so
+  the script accepts that too.
+- That a client would see a snapshot without fairness history. The outvoted replica repairs itself first, so the check also
+  reads the nodes' logs.
+- That a backup could run while markets move. The cluster refuses that by design, so the two are checked in separate runs.
+- That a lower limit would make the supply point bind in the final schedule. On a simulated clock it peaks between 85% and 95%, while substations
+  reach 94% to 100% and feeders 100%.
+
+## Open
+
+A leader that hears nothing, or resumes just before the election, sends heartbeats until it steps down. Its followers then wait
+a further timeout, so these faults take up to 2.9 s. A step-down notice to the followers would save about 1 s.
