@@ -2,22 +2,20 @@ package org.gridmarket.server.grpc;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.server.shard.ShardLeader;
 
-/** The quotes of some markets on every second tick, or on each if ticks are slow, as differences. It is not thread-safe. */
+/** The quotes of some markets on every second tick, as differences. It is not thread-safe. */
 final class QuoteSubscription {
-    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS * 3 / 2);
+    private static final int TICKS_PER_UPDATE = 2;
 
     private final ShardLeader leader;
     private final List<String> marketIds;
     private final QuoteUpdateCodec codec = new QuoteUpdateCodec();
-    private long nextUpdateNanos = System.nanoTime();
+    private long tickCount;
 
     QuoteSubscription(ShardLeader leader, List<String> marketIds) {
         Limits.checkRange("quote market count", marketIds.size(), 1, Limits.MAX_MARKETS_PER_SHARD);
@@ -28,9 +26,7 @@ final class QuoteSubscription {
     /** Returns the updates for one tick, which may be none. */
     QuoteBatch readUpdates() {
         QuoteBatch.Builder batch = QuoteBatch.newBuilder();
-        long nowNanos = System.nanoTime();
-        if (leader.awaitFirstTick().isDone() && nowNanos - nextUpdateNanos >= 0) {
-            nextUpdateNanos = nowNanos + MIN_INTERVAL_NANOS;
+        if (leader.awaitFirstTick().isDone() && tickCount++ % TICKS_PER_UPDATE == 0) {
             List<Quote> quotes = leader.getState()
                     .query(view -> marketIds.stream()
                             .map(marketId -> leader.findQuote(view, marketId))
