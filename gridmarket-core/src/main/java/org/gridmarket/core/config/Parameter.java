@@ -32,6 +32,8 @@ public enum Parameter {
 
     /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
     ADVANCE_SHARE_GAIN(5, 0, 1000),
+    /** A gold or silver order may always book this share ahead, less twice its level's mean shortfall. */
+    MIN_ADVANCE_PERMILLE(500, 0, 1000),
     /** The typical daily demand, as a share of a day's headroom, above which a new market expects a shortage. */
     COLD_START_PRESSURE_PERMILLE(350, 0, 1000),
     /** The least relative change of a child's target that is signalled ahead of the gate. */

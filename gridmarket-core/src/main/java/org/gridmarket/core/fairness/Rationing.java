@@ -135,15 +135,26 @@ public final class Rationing {
         long deferredPpm = meanPpm == 0
                 ? 0
                 : rules.get(Parameter.ADVANCE_SHARE_GAIN) * (2 * meanPpm - computeHomeShortfallPpm(order));
-        long minimumPpm = orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
-                ? 0
-                : computeColdDeferredPpm(orders.getDirection(order));
+        int level = orders.getLevel(order);
+        if (level != ServiceLevel.GOLD.ordinal()) {
+            deferredPpm = Math.max(deferredPpm, computeColdDeferredPpm(orders.getDirection(order)));
+        }
         long energyWh = orders.getEnergyWh(order);
-        if (deferredPpm <= 0 && minimumPpm == 0) {
+        if (deferredPpm <= 0) {
             return energyWh;
         }
+        deferredPpm = Math.min(deferredPpm, IntegerMath.PPM - computeMinAdvancePpm(level, meanPpm));
         // The share is taken of the feasible energy, or a larger request would book more.
         long feasibleWh = Math.min(energyWh, computeWindowWh(order, 0));
-        return feasibleWh - feasibleWh * IntegerMath.clamp(deferredPpm, minimumPpm, IntegerMath.PPM) / IntegerMath.PPM;
+        return feasibleWh - feasibleWh * deferredPpm / IntegerMath.PPM;
+    }
+
+    /**
+     * Returns the lower bound of the advance share. It stays below the share that the level is served, or early orders
+     * would take everything in a deep shortage; see journal/allocation-comparison.md.
+     */
+    private long computeMinAdvancePpm(int level, long meanShortfallPpm) {
+        long basePpm = (long) rules.get(Parameter.MIN_ADVANCE_PERMILLE) * IntegerMath.PERMILLE;
+        return level == ServiceLevel.BRONZE.ordinal() ? 0 : Math.max(0, basePpm - 2 * meanShortfallPpm);
     }
 }
