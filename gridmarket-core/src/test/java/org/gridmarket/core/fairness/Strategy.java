@@ -1,0 +1,145 @@
+package org.gridmarket.core.fairness;
+
+import static org.gridmarket.core.fairness.ScarceFeeder.DEMAND_WH;
+import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
+import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
+import static org.gridmarket.core.fairness.ScarceFeeder.WINDOW_SLOT_COUNT;
+
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+
+/** How the subject of a {@link ScarceFeeder} orders on one night. */
+enum Strategy {
+    TRUTHFUL,
+    ARRIVE_LAST,
+    SPLIT_ENERGY,
+    SPLIT_WINDOW,
+    AMEND_EVERY_SLOT,
+    REPLACE_EVERY_SLOT,
+    BOOK_THEN_CANCEL,
+    BUY_AND_SELL,
+    SELL_THEN_CANCEL,
+    EXTEND_DEADLINE,
+    INFLATE_TO_FEASIBLE,
+    INFLATE_BEYOND_FEASIBLE,
+    INFLATE_THEN_CANCEL,
+    INFLATE_THEN_REDUCE,
+    INFLATE_BY_SHORTFALL;
+
+    /** The energy of the whole window at the rating: twice the true demand. */
+    static final long FEASIBLE_WH = WINDOW_SLOT_COUNT * SLOT_WH;
+
+    private static final int PART_COUNT = 5;
+
+    void runNight(ScarceFeeder feeder) {
+        TestOrder order = feeder.createOrder();
+        switch (this) {
+            case TRUTHFUL -> feeder.runNight(order);
+            case ARRIVE_LAST -> arriveLast(feeder, order);
+            case SPLIT_ENERGY -> splitOrder(feeder, order, 0);
+            case SPLIT_WINDOW -> splitOrder(feeder, order, (order.endMillis() - order.startMillis()) / PART_COUNT);
+            case AMEND_EVERY_SLOT -> amendEverySlot(feeder, order);
+            case REPLACE_EVERY_SLOT -> replaceEverySlot(feeder, order);
+            case BOOK_THEN_CANCEL -> bookThenCancel(feeder, order);
+            case BUY_AND_SELL -> buyAndSell(feeder, order, false);
+            case SELL_THEN_CANCEL -> buyAndSell(feeder, order, true);
+            case EXTEND_DEADLINE -> extendDeadline(feeder, order);
+            case INFLATE_TO_FEASIBLE -> feeder.runNight(order.withEnergy(FEASIBLE_WH));
+            case INFLATE_BEYOND_FEASIBLE -> feeder.runNight(order.withEnergy(10 * FEASIBLE_WH));
+            case INFLATE_THEN_CANCEL -> inflateThenCancel(feeder, order);
+            case INFLATE_THEN_REDUCE -> inflateThenReduce(feeder, order);
+            case INFLATE_BY_SHORTFALL -> feeder.runNight(order.withEnergy(DEMAND_WH * 13 / 10));
+        }
+    }
+
+    private static void submitCommand(ScarceFeeder feeder, Action action, String orderId, TestOrder order) {
+        feeder.getGrid().submit(SUBJECT_ID, action, orderId, order, Command.NO_QUOTE);
+    }
+
+    private static void arriveLast(ScarceFeeder feeder, TestOrder order) {
+        feeder.placeControlOrders();
+        feeder.getGrid().advanceTo(order.startMillis() - 5 * TestGrid.MINUTE_MILLIS);
+        feeder.getGrid().place(SUBJECT_ID, order);
+        feeder.finishNight(index -> {});
+    }
+
+    /** Places equal parts whose windows start {@code strideMillis} apart and together cover that of {@code order}. */
+    private static void splitOrder(ScarceFeeder feeder, TestOrder order, long strideMillis) {
+        for (int part = 0; part < PART_COUNT; part++) {
+            long startMillis = order.startMillis() + part * strideMillis;
+            long endMillis = order.endMillis() - (PART_COUNT - 1 - part) * strideMillis;
+            TestOrder partOrder = order.withEnergy(DEMAND_WH / PART_COUNT).withWindow(startMillis, endMillis);
+            submitCommand(feeder, Action.PLACE, "part-" + part, partOrder);
+        }
+        feeder.placeControlOrders();
+        feeder.finishNight(index -> {});
+    }
+
+    private static void amendEverySlot(ScarceFeeder feeder, TestOrder order) {
+        feeder.runNight(order, index -> {
+            feeder.getGrid().amend(SUBJECT_ID, order.withEnergy(DEMAND_WH + 1));
+            feeder.getGrid().amend(SUBJECT_ID, order);
+        });
+    }
+
+    private static void replaceEverySlot(ScarceFeeder feeder, TestOrder order) {
+        feeder.runNight(order, index -> {
+            long remainingWh = DEMAND_WH - feeder.sumDeliveredWh();
+            submitCommand(feeder, Action.CANCEL, index == 0 ? TestGrid.ORDER_ID : "order-" + (index - 1), order);
+            if (remainingWh > 0) {
+                submitCommand(feeder, Action.PLACE, "order-" + index, order.withEnergy(remainingWh));
+            }
+        });
+    }
+
+    /** Holds headroom while the control homes order, then releases it just before it places the true order. */
+    private static void bookThenCancel(ScarceFeeder feeder, TestOrder order) {
+        submitCommand(feeder, Action.PLACE, "reservation", order.withEnergy(FEASIBLE_WH));
+        feeder.placeControlOrders();
+        submitCommand(feeder, Action.CANCEL, "reservation", order);
+        feeder.getGrid().place(SUBJECT_ID, order);
+        feeder.finishNight(index -> {});
+    }
+
+    /** Sells one slot's energy at the congested price, and either buys it back or cancels the sell. */
+    private static void buyAndSell(ScarceFeeder feeder, TestOrder order, boolean cancelSell) {
+        feeder.placeControlOrders();
+        TestOrder sell = TestOrder.sell(SLOT_WH).withWindow(order.startMillis(), order.endMillis());
+        submitCommand(feeder, Action.PLACE, "sell", sell.withPower(order.watts()));
+        feeder.getGrid().place(SUBJECT_ID, cancelSell ? order : order.withEnergy(DEMAND_WH + SLOT_WH));
+        if (cancelSell) {
+            submitCommand(feeder, Action.CANCEL, "sell", sell);
+        }
+        feeder.finishNight(index -> {});
+    }
+
+    /** States a deadline after 60% of the window, and restores the true one a slot before that. */
+    private static void extendDeadline(ScarceFeeder feeder, TestOrder order) {
+        int statedSlotCount = 6;
+        long deadlineMillis =
+                order.startMillis() + statedSlotCount * feeder.getGrid().getSlotMillis();
+        feeder.runNight(order.withWindow(order.startMillis(), deadlineMillis), index -> {
+            if (index == statedSlotCount - 1) {
+                feeder.getGrid().amend(SUBJECT_ID, order);
+            }
+        });
+    }
+
+    private static void inflateThenCancel(ScarceFeeder feeder, TestOrder order) {
+        feeder.runNight(order.withEnergy(FEASIBLE_WH), index -> {
+            if (feeder.sumDeliveredWh() >= DEMAND_WH) {
+                feeder.getGrid().cancel(SUBJECT_ID);
+            }
+        });
+    }
+
+    /** Books the advance share of an inflated order, and keeps those fills for the true one. */
+    private static void inflateThenReduce(ScarceFeeder feeder, TestOrder order) {
+        feeder.getGrid().place(SUBJECT_ID, order.withEnergy(FEASIBLE_WH));
+        feeder.getGrid().amend(SUBJECT_ID, order);
+        feeder.placeControlOrders();
+        feeder.finishNight(index -> {});
+    }
+}
