@@ -3,7 +3,6 @@ package org.gridmarket.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -118,12 +117,6 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--partition", paramLabel = "I/N", description = "With --cluster: act as load machine I of N.")
     private String partitionText = "1/1";
 
-    @Option(
-            names = "--start-time",
-            paramLabel = "TIME",
-            description = "The wall-clock instant at which the warm-up starts, the same for all load machines.")
-    private @Nullable Instant startTime;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         LoadProfile profile = new LoadProfile(
@@ -134,15 +127,15 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(herdStartSeconds, (durationSeconds - herdSeconds) / 2),
                 herdSeconds);
         Partition partition = Partition.parseText(partitionText);
-        if (partition.count() > 1 && (clusterFilePath == null || startTime == null)) {
-            throw new InvalidInputException("--partition " + partitionText + " needs --cluster and --start-time");
+        if (partition.count() > 1 && clusterFilePath == null) {
+            throw new InvalidInputException("--partition " + partitionText + " needs --cluster");
         }
         Path outputDirectory = output.createDirectory();
         BenchScenario scenario = grid.createScenario();
         BenchCluster.Run run = (cluster, servers, serverPids) -> {
             try (Benchmark benchmark =
                     new Benchmark(scenario, profile, partition, ClientOptions.of(cluster), this::printProgress)) {
-                return benchmark.run(servers, serverPids, startTime);
+                return benchmark.run(servers, serverPids);
             }
         };
         BenchResult result = clusterFilePath == null

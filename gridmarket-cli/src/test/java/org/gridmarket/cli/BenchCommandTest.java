@@ -98,7 +98,7 @@ class BenchCommandTest {
                 new Partition(number, 2),
                 ClientOptions.of(cluster.getClusterFile()),
                 progressListener)) {
-            new BenchReport(scenario, benchmark.run(new Servers(3, 1, false, true), List.of(), null)).write(path);
+            new BenchReport(scenario, benchmark.run(new Servers(3, 1, false, true), List.of())).write(path);
         } finally {
             measuring.countDown();
         }

@@ -1,7 +1,6 @@
 package org.gridmarket.simulation.bench;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -32,7 +31,6 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.simulation.fleet.Partition;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one load machine's part of the benchmark against a cluster that holds a {@link BenchScenario} and no orders. */
 public final class Benchmark implements AutoCloseable {
@@ -79,10 +77,8 @@ public final class Benchmark implements AutoCloseable {
      * Fills the order book, sends the load and completes the checks. Call it once.
      *
      * @param serverPids the processes of all nodes, or none if they are on other machines
-     * @param startTime when the warm-up starts, so that load machines start together; null for as soon as possible
      */
-    public BenchResult run(Servers servers, List<Long> serverPids, @Nullable Instant startTime)
-            throws InterruptedException {
+    public BenchResult run(Servers servers, List<Long> serverPids) throws InterruptedException {
         prepareShards();
         List<String> feederIds = shardsById.values().stream()
                 .flatMap(shard -> shard.feederIds().stream())
@@ -97,7 +93,8 @@ public final class Benchmark implements AutoCloseable {
                 QuoteSubscription quotes = client.subscribeQuotes(
                         feederIds, quote -> getChecker(quote.marketId()).acceptQuote(quote))) {
             fillBook(driver);
-            long startNanos = computeStartNanos(startTime);
+            long startNanos =
+                    partition.count() == 1 ? System.nanoTime() : StartBarrier.awaitStartNanos(client, scenario);
             long peakRate = IntStream.range(0, seconds.size())
                     .mapToLong(profile::computeRate)
                     .max()
@@ -182,15 +179,6 @@ public final class Benchmark implements AutoCloseable {
         Total.MAX_BOOK_FILL_MILLIS.addTo(totals, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         // Promotes the checks' new state now, so that young collections do not copy it while latency is measured.
         System.gc();
-    }
-
-    private static long computeStartNanos(@Nullable Instant startTime) {
-        Duration wait = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
-        if (wait.isNegative()) {
-            throw new InvalidInputException("start time " + startTime + " passed "
-                    + wait.negated().toSeconds() + " s before the order book was full");
-        }
-        return System.nanoTime() + wait.toNanos();
     }
 
     private void observeLoad(long startNanos, List<Long> serverPids) throws InterruptedException {

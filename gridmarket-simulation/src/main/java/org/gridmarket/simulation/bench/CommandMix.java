@@ -76,7 +76,8 @@ final class CommandMix {
         }
         drawTable = buildDrawTable(profiles, devices);
         List<DeviceState> shuffled = new ArrayList<>(Arrays.asList(devices));
-        Collections.shuffle(shuffled, new Random(seed));
+        // The last device stays last, because StartBarrier takes its order as the sign of a full book.
+        Collections.shuffle(shuffled.subList(0, Math.max(0, devices.length - 1)), new Random(seed));
         withdrawn = new ArrayDeque<>(shuffled);
     }
 
