@@ -7,11 +7,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a stream may send its next batch. It is not thread-safe.
  *
- * <p>After a batch of n commands the stream waits n milliseconds, up to the maximum delay. Below 1,000 commands/s
+ * <p>After a batch of n commands the stream waits 4n milliseconds, up to the maximum delay. Below 250 commands/s
  * batches therefore shrink to single commands that do not wait, and above it they grow until the wait is the maximum.
  */
 final class SendPacer {
-    private static final long DELAY_PER_COMMAND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long DELAY_PER_COMMAND_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final long maxDelayNanos;
     private long nextBatchNanos;

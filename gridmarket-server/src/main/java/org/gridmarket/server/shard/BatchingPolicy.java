@@ -17,8 +17,8 @@ final class BatchingPolicy {
     private static final int MIN_COMMANDS_PER_ENTRY = 64;
     private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
 
-    /** The interval reaches half its maximum at this rate. */
-    private static final double HALF_INTERVAL_INPUTS_PER_SECOND = 3000;
+    /** The interval reaches half its maximum at this rate, at which an entry for each input would fill a small core. */
+    private static final double HALF_INTERVAL_INPUTS_PER_SECOND = 150;
 
     private static final double RATE_WINDOW_SECONDS = 0.2;
     private static final double COST_DECAY = 0.8;
