@@ -44,6 +44,10 @@ final class ProcessRunner implements NodeRunner {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + bundle.getJvmOptionsFile());
+        if (options.jvmOptions().stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+            // Resets the bundle's initial heap size, because the JVM does not start if that exceeds the maximum.
+            command.add("-Xms0");
+        }
         command.addAll(options.jvmOptions());
         String classPath = splitSearchPath(System.getProperty("java.class.path"))
                 .map(Path::toString)
