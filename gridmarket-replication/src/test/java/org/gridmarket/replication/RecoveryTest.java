@@ -71,8 +71,13 @@ class RecoveryTest extends ClusterFixture {
 
         cluster.startNodes("b");
 
+        Path quarantine = cluster.getDirectory("b").resolve("quarantine");
+        if (fileSuffix.equals(".zst")) {
+            // A start reads no archive file. The scrubber finds the damage after the rejoin.
+            cluster.waitFor(() -> Files.exists(quarantine));
+        }
         cluster.assertNoValueLost("b");
-        assertThat(cluster.getDirectory("b").resolve("quarantine")).isNotEmptyDirectory();
+        assertThat(quarantine).isNotEmptyDirectory();
     }
 
     @Test

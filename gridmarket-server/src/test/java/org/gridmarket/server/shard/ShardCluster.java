@@ -135,12 +135,14 @@ public final class ShardCluster implements AutoCloseable {
                 .until(() -> getHost(nodeId).requireReplica(shardId).getLoad().historyBytes() >= position);
     }
 
+    /** Takes a snapshot on each replica. The read barrier makes a follower's snapshot cover every acknowledged entry. */
     public void takeSnapshots() {
         for (Node node : nodesById.values()) {
             for (ShardReplica replica : node.host().listReplicas()) {
-                awaitCondition()
-                        .ignoreExceptions()
-                        .untilAsserted(() -> replica.getLog().takeSnapshot().join());
+                awaitCondition().ignoreExceptions().untilAsserted(() -> {
+                    replica.getLog().requestReadBarrier().join();
+                    replica.getLog().takeSnapshot().join();
+                });
             }
         }
     }
