@@ -8,7 +8,7 @@ wait for a batch.
 
 ## Choice
 
-- The interval between entries is `20 ms × rate / (rate + 3,000/s)`.
+- The interval between entries is `20 ms × rate / (rate + 150/s)`. The constant was first 3,000/s, as in the model runs below.
 - Entries are sized by measured apply time, not by count: 40 ms each and 120 ms in flight. A fixed count would be wrong
   for either cold or compiled code.
 - Each token has a queue, served by start-time fair queueing. A queue per stream would let a client raise its share by
@@ -37,6 +37,32 @@ with 300 ms ticks and 4,000 commands a second:
 | At least 1.5 times the cheaper of the last two ticks: chosen | 305 ms | 753 ms |
 
 This bounds the damage. It does not make ticks cheaper, and the benchmark was not repeated with it.
+
+## Wrong guess: that a few hundred commands a second need no batching
+
+On 99 one-core machines at 40,000 commands/s, a shard gets 400 a second. The interval was then 2 ms, and the client sent single
+commands. A node made 656 fsyncs and 20,000 context switches a second, and 69% of its profile was sockets, Raft, the log and
+thread wake-ups. The leader now reaches half its interval at 150 inputs/s, and the client waits 4 ms per command, not 1 ms.
+The two changes were measured only together.
+
+| | Before | After |
+|---|---|---|
+| p99 in ms on four cells of 100,000 devices at 1,200/s, each on its own machines, two in each order | 80, 340, 528, 242 | 60, 119, 354, 175 |
+| p50 in ms, the same runs | 13, 17, 28, 48 | 22, 26, 28, 31 |
+| 99 machines, one run each: fsyncs a second on one node | 656 | 202 |
+| CPU of the median node | About 86% | About 51% |
+| p99 of the median second at 40,000/s | 154 ms | 66 ms |
+| Worst second's p99 in a herd of 400,000/s | 9,568 ms | 1,581 ms |
+
+The cost is up to 9 ms of median latency on a fast machine. A caller that waits for each answer also gets fewer per second.
+
+A maximum interval of 40 ms was tried with 4,000 devices at 5,000/s. The machines differed more than the settings, so 20 ms stays.
+
+| p99 in ms, three cells each | 20 ms | 40 ms |
+|---|---|---|
+| Default compiler options | 141, 106, 197 | 209, 190, 209 |
+| Limited compiler | 59, 226, 127 | 59, 66, 51 |
+| The same, repeated on other machines | 125, 151, 101 | 119, 200, 45 |
 
 ## Cost per command
 

@@ -40,6 +40,27 @@ so that many nodes fit on one machine. This is not settled: repeat it on an idle
 Wrong guess: that a heap of flat arrays would make full collections negligible. The longest took 160 to 260 ms of CPU with
 about 400 MB live, which is over the latency target.
 
+On one-core machines, growing the heap to a million devices took seven full collections of 66 to 208 ms. With an initial heap
+of 1,536 MiB, 11 of 12 nodes had none in their first 13 minutes, and the other had one of 396 ms. Young pauses were 13 to 36 ms.
+Transparent huge pages made young pauses of up to 726 ms while the heap was first touched, so they are off.
+
+## The compiler
+
+On one core, compilation was a quarter of the profile for minutes. A saturated node runs slow profiling code, which leaves the
+compiler less of the core. Three one-core machines, 4,000 devices, 5,000 commands/s, a 40 ms entry interval, 120 s after a 60 s
+warm-up; each figure is another set of machines.
+
+| Options | p99, ms |
+|---|---|
+| Default | 209, 190, 209 |
+| No C2 for Netty, gRPC and Raft | 234, 62, 154 |
+| `InlineSmallCode=700`, `FreqInlineSize=100` | 78, 74, 90, on the machines of the first row |
+| The same on JDK 25 | 84, 145, 160 |
+| **Those two, `LoopUnrollLimit=20` and `LoopOptsCount=10`** | 49, 175, 46, 59, 66, 51 |
+
+What the limits cost in peak throughput once everything is compiled was not measured. Nor was the gRPC server's fixed
+flow-control window measured by itself; all of these runs had it.
+
 ## The demo's scenario
 
 On plain `evening-peak`, the example silver order got none of its 30 kWh at once: a new market that expects a shortage books
