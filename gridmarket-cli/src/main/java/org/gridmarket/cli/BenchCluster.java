@@ -81,7 +81,7 @@ final class BenchCluster {
         checkOptions();
         try (GridClient client = GridClient.create(cluster)) {
             ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
-            while (monitor.awaitHealthy().getLoad().getPhase() != Load.Phase.LOADED) {
+            while (monitor.awaitLoadedOrHealthy().getLoad().getPhase() != Load.Phase.LOADED) {
                 if (partition.number() == 1) {
                     long startNanos = System.nanoTime();
                     new ScenarioLoader(scenario).loadInto(client, monitor);

@@ -16,6 +16,7 @@ import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.slf4j.Logger;
@@ -64,16 +65,25 @@ public final class ClusterMonitor {
 
     /** Waits until every node responds and every shard has all its replicas and its preferred leader. */
     public ClusterStatus awaitHealthy() throws InterruptedException {
-        return pollUntilNoProblems(() -> requestStatus(client), status -> {
-            List<String> problems = listProblems(status);
-            for (ShardStatus shard : status.getShardsList()) {
-                String preferredId = shard.getAssignment().getReplicaNodeIds(0);
-                if (shard.getProblemsCount() == 0 && !shard.getLeaderNodeId().equals(preferredId)) {
-                    problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
-                }
+        return pollUntilNoProblems(() -> requestStatus(client), ClusterMonitor::listHealthProblems);
+    }
+
+    /** Waits until the cluster holds a scenario, or is healthy and so ready to load one. */
+    public ClusterStatus awaitLoadedOrHealthy() throws InterruptedException {
+        return pollUntilNoProblems(
+                () -> requestStatus(client),
+                status -> status.getLoad().getPhase() == Load.Phase.LOADED ? List.of() : listHealthProblems(status));
+    }
+
+    private static List<String> listHealthProblems(ClusterStatus status) {
+        List<String> problems = listProblems(status);
+        for (ShardStatus shard : status.getShardsList()) {
+            String preferredId = shard.getAssignment().getReplicaNodeIds(0);
+            if (shard.getProblemsCount() == 0 && !shard.getLeaderNodeId().equals(preferredId)) {
+                problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
             }
-            return problems;
-        });
+        }
+        return problems;
     }
 
     /** Waits until {@code check} lists no problem. */
