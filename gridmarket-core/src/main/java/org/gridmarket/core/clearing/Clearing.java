@@ -18,6 +18,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,8 @@ public final class Clearing implements Allocator {
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
             totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
             for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
-                totals[field] += child.getLink().getIncomingHeader(field);
+                long value = child.getLink().getIncomingHeader(field);
+                totals[field] = Money.addSaturating(totals[field], value);
             }
         }
         for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {

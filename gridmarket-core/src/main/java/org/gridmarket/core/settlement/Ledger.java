@@ -58,7 +58,7 @@ public final class Ledger {
     private void post(int slot, int account, long amount) {
         if (amount != 0) {
             openSlots.addLong(slot, account * 2, amount);
-            totals[account] += amount;
+            totals[account] = Money.addSaturating(totals[account], amount);
         }
     }
 
@@ -77,7 +77,7 @@ public final class Ledger {
     public Money getTotals() {
         long rent = 0;
         for (int account = RENT_BY_DEPTH; account < accountCount; account++) {
-            rent += totals[account];
+            rent = Money.addSaturating(rent, totals[account]);
         }
         return new Money(totals[CHARGED], totals[PAID_TO_DEVICES], totals[PAID_TO_SUPPLY], rent);
     }
