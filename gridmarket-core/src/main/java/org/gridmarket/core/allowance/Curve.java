@@ -5,15 +5,23 @@ import org.gridmarket.core.IntegerMath;
 
 /** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
 public final class Curve {
+    public static final int COLUMN_COUNT = Summary.RELEASED;
+
     private static final int[] DEADBAND_COLUMNS = {
         Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY, Summary.POSITION
     };
 
-    private final long[] columns = new long[Summary.RELEASED];
+    private final long[] columns = new long[COLUMN_COUNT];
     private final RankHistogram queue = new RankHistogram();
 
     public void clear() {
         Arrays.fill(columns, 0);
+        queue.clear();
+    }
+
+    /** Replaces the columns with {@code values}, and empties the queue. */
+    public void load(long[] values) {
+        System.arraycopy(values, 0, columns, 0, COLUMN_COUNT);
         queue.clear();
     }
 
@@ -41,25 +49,35 @@ public final class Curve {
 
     /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
     public void publish(Boundary boundary, int row, boolean exact) {
+        columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
+        applyCapacity(boundary, row);
+        // A waiting release is reported however small it is.
+        if (exact || passesDeadband(boundary, row) || queue.findMarginalRank(0) == RankHistogram.RELEASE_RANK) {
+            writeSummary(boundary.getLink(), row);
+        }
+    }
+
+    /** Caps every point at the market's capacity, or at the floor if that is higher. */
+    public void applyCapacity(Boundary boundary, int row) {
         long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
-        for (int column = Summary.RENT_POINTS; column < Summary.BAND_POINTS; column++) {
+        for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }
-        columns[Summary.BAND_POINTS] = Math.min(columns[Summary.FLOOR] + queue.getTotalWatts(), ceilingWatts);
-        if (!exact && !passesDeadband(boundary, row)) {
-            return;
-        }
-        queue.writeBands(columns, ceilingWatts - columns[Summary.FLOOR]);
-        Link link = boundary.getLink();
+    }
+
+    /** Cuts the queue of a capped curve into bands, and writes all columns to {@code link}. */
+    public void writeSummary(Link link, int row) {
+        queue.writeBands(columns, columns[Summary.BAND_POINTS] - columns[Summary.FLOOR]);
         for (int column = 0; column < columns.length; column++) {
             link.setOutgoing(
                     row, column, (int) IntegerMath.clamp(columns[column], -Integer.MAX_VALUE, Integer.MAX_VALUE));
         }
     }
 
-    private boolean passesDeadband(Boundary boundary, int row) {
+    /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
+    public boolean passesDeadband(Boundary boundary, int row) {
         boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {
             if (columns[column] != boundary.getLink().getOutgoing(row, column)) {
@@ -71,7 +89,6 @@ public final class Curve {
                 return true;
             }
         }
-        // A waiting release, which has the highest rank, is reported however small it is.
-        return queue.findMarginalRank(0) == Integer.MAX_VALUE;
+        return false;
     }
 }

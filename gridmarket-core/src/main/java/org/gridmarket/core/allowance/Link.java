@@ -219,8 +219,13 @@ public final class Link {
         return rows;
     }
 
-    /** Applies {@code update} unless a later one has arrived, and passes each row in it to {@code onRow}. */
+    /** Applies {@code update} unless a later one has arrived, and passes each row that it changes to {@code onRow}. */
     public void receive(Update update, IntConsumer onRow) {
+        receive(update, row -> {}, onRow);
+    }
+
+    /** Also passes each such row to {@code beforeRow}, while the mirror still holds its old values. */
+    public void receive(Update update, IntConsumer beforeRow, IntConsumer onRow) {
         if (update.version <= receivedVersion) {
             return;
         }
@@ -233,6 +238,8 @@ public final class Link {
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
+        // Recovery changes totals without a row, so the rows that follow it count as changed.
+        boolean recovering = recovery.phase != RecoveryPhase.NONE || isPeerRecovering();
         if (recovery.receiveUpdate(update, horizon.getStartSecond(0))) {
             for (int row = 0; row < outgoing.getRowCount(); row++) {
                 markRowChanged(row);
@@ -243,7 +250,8 @@ public final class Link {
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
         for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
             int row = update.rows[offset] + rowShift;
-            if (row >= 0 && row < incoming.getRowCount()) {
+            if (row >= 0 && row < incoming.getRowCount() && (recovering || !incoming.isRowEqual(row, update.rows, offset + 1))) {
+                beforeRow.accept(row);
                 incoming.copyRowFrom(row, update.rows, offset + 1);
                 onRow.accept(row);
             }

@@ -7,13 +7,21 @@ public final class RankHistogram {
     /** Ranks from this one up never share a band with lower ones. */
     public static final int PRIORITY_RANK = 1 << 30;
 
+    /** The rank of a release that waits for headroom. */
+    public static final int RELEASE_RANK = Integer.MAX_VALUE;
+
+    /** Up to this size, an insertion into the sorted arrays is cheaper than one sort at the end. */
+    private static final int MAX_INSERTION_SIZE = 64;
+
     private int[] ranks = new int[16];
     private long[] watts = new long[16];
     private int size;
+    private boolean sorted = true;
     private long totalWatts;
 
     public void clear() {
         size = 0;
+        sorted = true;
         totalWatts = 0;
     }
 
@@ -25,7 +33,8 @@ public final class RankHistogram {
         if (addedWatts <= 0) {
             return;
         }
-        int index = findIndex(rank);
+        sorted &= size < MAX_INSERTION_SIZE;
+        int index = sorted ? findIndex(rank) : size;
         if (index == size || ranks[index] != rank) {
             insert(index, rank);
         }
@@ -51,15 +60,38 @@ public final class RankHistogram {
             ranks = Arrays.copyOf(ranks, size * 2);
             watts = Arrays.copyOf(watts, size * 2);
         }
-        System.arraycopy(ranks, index, ranks, index + 1, size - index);
-        System.arraycopy(watts, index, watts, index + 1, size - index);
+        if (index < size) {
+            System.arraycopy(ranks, index, ranks, index + 1, size - index);
+            System.arraycopy(watts, index, watts, index + 1, size - index);
+        }
         ranks[index] = rank;
         watts[index] = 0;
         size++;
     }
 
+    /** Sorts the entries, highest rank first, and merges those of equal rank. */
+    private void sortEntries() {
+        if (sorted) {
+            return;
+        }
+        long[] keys = new long[size];
+        Arrays.setAll(keys, index -> ((long) ranks[index] << Integer.SIZE) | index);
+        Arrays.sort(keys);
+        long[] unsortedWatts = Arrays.copyOf(watts, size);
+        size = 0;
+        for (int index = keys.length - 1; index >= 0; index--) {
+            int rank = (int) (keys[index] >> Integer.SIZE);
+            if (size == 0 || ranks[size - 1] != rank) {
+                insert(size, rank);
+            }
+            watts[size - 1] += unsortedWatts[(int) keys[index]];
+        }
+        sorted = true;
+    }
+
     /** Returns the highest rank whose demand {@code availableWatts} does not cover in full, or -1 if it covers all. */
     public int findMarginalRank(long availableWatts) {
+        sortEntries();
         long coveredWatts = 0;
         for (int index = 0; index < size; index++) {
             coveredWatts += watts[index];
@@ -75,6 +107,7 @@ public final class RankHistogram {
      * columns}. Quantiles keep their resolution when all ranks converge, as fair rationing makes them.
      */
     void writeBands(long[] columns, long maxWatts) {
+        sortEntries();
         long remainingWatts = Math.min(maxWatts, totalWatts);
         int index = 0;
         for (int band = Summary.BAND_COUNT - 1; band >= 0; band--) {

@@ -46,6 +46,20 @@ final class Child {
         return getSummary(row, Summary.BAND_POINTS) > getSummary(row, Summary.FLOOR);
     }
 
+    boolean hasPendingRelease(int row) {
+        return getSummary(row, Summary.BAND_RANKS + Summary.BAND_COUNT - 1) == RankHistogram.RELEASE_RANK;
+    }
+
+    /** Returns whether the target is below the demand at the highest rent. */
+    boolean hasUnmetDemand(int row) {
+        return getSummary(row, Summary.BAND_POINTS) > getTarget(row);
+    }
+
+    /** Returns whether the child has been ordered to curtail, or has a curtailment that waits for a grant. */
+    boolean isCurtailing(int row) {
+        return isTargetMandatory(row) || getSummary(row, Summary.FLOOR) > getAllowance(row);
+    }
+
     void addQueueTo(RankHistogram histogram, int row) {
         if (hasQueue(row)) {
             for (int band = 0; band < Summary.BAND_COUNT; band++) {

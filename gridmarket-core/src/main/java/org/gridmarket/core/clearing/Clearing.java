@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -33,6 +34,7 @@ public final class Clearing implements Allocator {
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
     private final ScarcityOutlook outlook;
+    private final CurveSums sums;
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
     private Child[] children = new Child[0];
@@ -40,7 +42,7 @@ public final class Clearing implements Allocator {
     private Escrow escrow;
 
     private final BitSet rowsToReport = new BitSet();
-    private final BitSet rowsToClear = new BitSet();
+    private final RowSchedule schedule;
     private boolean headerChanged = true;
     private boolean reviewing;
     private boolean forecastChanged;
@@ -52,7 +54,8 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         outlook = new ScarcityOutlook(boundary);
-
+        sums = new CurveSums(horizon.getRowCount());
+        schedule = new RowSchedule(horizon.getRowCount());
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
     }
@@ -93,12 +96,51 @@ public final class Clearing implements Allocator {
 
     public void receiveSummary(Link link, Update update) {
         boolean wasFresh = link.isFresh();
-        link.receive(update, this::invalidate);
+        Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
+        RowChange change = new RowChange(child);
+        link.receive(update, change::removeOldRow, change::addNewRow);
         if (!wasFresh && link.isFresh()) {
-            rowsToClear.set(0, horizon.getRowCount());
+            for (int row = 0; row < horizon.getRowCount(); row++) {
+                schedule.requestGrants(row);
+            }
         }
         headerChanged = true;
         forecastChanged |= update.hasForecast();
+    }
+
+    /** Replaces a row of one child in the sums, and schedules the work that the difference needs. */
+    private final class RowChange {
+        private final Child child;
+        private long oldAllowance;
+        private boolean wasRationed;
+
+        RowChange(Child child) {
+            this.child = child;
+        }
+
+        void removeOldRow(int row) {
+            oldAllowance = child.getAllowance(row);
+            wasRationed = isRationed(row);
+            sums.subtractCurve(child, row);
+        }
+
+        void addNewRow(int row) {
+            sums.addCurve(child, row);
+            rowsToReport.set(row);
+            boolean hasIdleHeadroom = wasRationed ? !isRationed(row) : child.hasUnmetDemand(row);
+            if (hasIdleHeadroom || child.isCurtailing(row) || horizon.isRanked(Horizon.toSlot(row))) {
+                schedule.requestClearing(row);
+            } else {
+                schedule.markDrifted(row);
+            }
+            if (child.getAllowance(row) != oldAllowance) {
+                schedule.requestGrants(row);
+            }
+        }
+
+        private boolean isRationed(int row) {
+            return sums.get(row, Summary.BAND_POINTS) > boundary.getBudget(row);
+        }
     }
 
     /** Passes the children's forecasts to the capacity if any has changed, and returns whether it did. */
@@ -119,20 +161,21 @@ public final class Clearing implements Allocator {
     @Override
     public void invalidate(int row) {
         rowsToReport.set(row);
-        rowsToClear.set(row);
+        schedule.requestClearing(row);
     }
 
     @Override
     public void review() {
-        rowsToReport.set(0, horizon.getRowCount());
-        rowsToClear.set(0, horizon.getRowCount());
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            invalidate(row);
+        }
         headerChanged = true;
         reviewing = true;
     }
 
     @Override
     public void closeSlot() {
-
+        sums.closeSlot();
         for (Child child : children) {
             child.getLink().closeSlot();
         }
@@ -141,13 +184,10 @@ public final class Clearing implements Allocator {
     @Override
     public void report() {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
-            sumCurves(row);
-            sum.publish(boundary, row, reviewing || horizon.isRanked(Horizon.toSlot(row)));
-            if (boundary.getAllowance(row) > boundary.getTarget(row)) {
-                boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
-            }
+            reportRow(row);
         }
         rowsToReport.clear();
+        schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {
             headerChanged = false;
@@ -155,17 +195,38 @@ public final class Clearing implements Allocator {
         }
     }
 
-    private void sumCurves(int row) {
-        sum.clear();
-        for (Child child : children) {
-            for (int column = Summary.CAPACITY; column <= Summary.BAND_POINTS; column++) {
-                sum.add(column, child.getSummary(row, column));
-            }
-            sum.add(Summary.FLOOR, child.getSummary(row, Summary.FLOOR));
-            for (int column = Summary.SOLD; column <= Summary.POSITION; column++) {
-                sum.add(column, child.getSummary(row, column));
-            }
-            child.addQueueTo(sum.getQueue(), row);
+    private void reportRow(int row) {
+        sums.copyTo(sum, row);
+        if (boundary.isOpen(row) && hasOutdatedTerms(row)) {
+            schedule.requestClearing(row);
+        }
+        capFloor(row);
+        sum.applyCapacity(boundary, row);
+        if (reviewing
+                || horizon.isRanked(Horizon.toSlot(row))
+                || sums.hasPendingRelease(row)
+                || sum.passesDeadband(boundary, row)) {
+            planner.collectQueues(row, sum);
+            sum.writeSummary(boundary.getLink(), row);
+        }
+        if (boundary.getAllowance(row) > boundary.getTarget(row)) {
+            boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
+        }
+    }
+
+    /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
+    private boolean hasOutdatedTerms(int row) {
+        return sum.get(Summary.FLOOR) > boundary.getCurtailmentLimit(row)
+                || (children.length > 0 && computeTerms(row) != children[0].getLink().getOutgoing(row, Signal.TERMS));
+    }
+
+    /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
+    private void capFloor(int row) {
+        long floor = sum.get(Summary.FLOOR);
+        long capacityWatts = Math.max(0, boundary.getCapacity().getWatts(row));
+        if (floor > capacityWatts) {
+            long committedWatts = Math.max(getExposure(row), sum.get(Summary.POSITION));
+            sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
         }
     }
 
@@ -188,12 +249,7 @@ public final class Clearing implements Allocator {
     @Override
     public void allocate() {
         if (hasAllForecasts()) {
-            for (int row = rowsToClear.nextSetBit(0); row >= 0; row = rowsToClear.nextSetBit(row + 1)) {
-                if (boundary.isOpen(row)) {
-                    clearRow(row);
-                }
-            }
-            rowsToClear.clear();
+            schedule.runRequests(this::clearRow, this::grantRow);
         }
         long[] outlookFields = outlook.computeSignalHeader();
         for (Child child : children) {
@@ -206,8 +262,12 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
-        sumCurves(row);
-        int terms = priceRow(row);
+        if (!boundary.isOpen(row)) {
+            return;
+        }
+        sums.copyTo(sum, row);
+        recordScarcity(row);
+        int terms = computeTerms(row);
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit;
         long budget = boundary.getBudget(row);
@@ -222,23 +282,35 @@ public final class Clearing implements Allocator {
             link.setOutgoing(row, Signal.ENERGY_PRICE, boundary.getEnergyPrice(row));
             link.setOutgoing(row, Signal.TERMS, curtailing && targets[index] >= 0 ? terms | Signal.MANDATORY : terms);
         }
-        escrow.grant(row);
     }
 
-    /** Sets the rent level of {@code row} from the summed curve, and returns the terms for the children. */
-    private int priceRow(int row) {
+    private void grantRow(int row) {
+        if (boundary.isOpen(row)) {
+            escrow.grant(row);
+        }
+    }
+
+    private void recordScarcity(int row) {
+        if (horizon.hasReachedGate(Horizon.toSlot(row))
+                && sum.get(Summary.BAND_POINTS) > Math.max(0, boundary.getOwnLimit(row))) {
+            outlook.recordRationing(Horizon.toDirection(row));
+        }
+        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row)));
+    }
+
+    private int findRentLevel(int row) {
+        return Math.max(sum.findRentLevel(boundary.getOwnLimit(row)), boundary.getRentLevel(row));
+    }
+
+    /** Returns the terms for the children that follow from the summed curve. */
+    private int computeTerms(int row) {
         int slot = Horizon.toSlot(row);
         long ownLimit = boundary.getOwnLimit(row);
-        int rentLevel = Math.max(sum.findRentLevel(ownLimit), boundary.getRentLevel(row));
+        int rentLevel = findRentLevel(row);
         int openLevelCount = boundary.getOpenLevelCount(row);
         while (openLevelCount > 0 && isHeldBack(ownLimit, slot, openLevelCount - 1)) {
             openLevelCount--;
         }
-        if (horizon.hasReachedGate(slot) && sum.get(Summary.BAND_POINTS) > Math.max(0, ownLimit)) {
-            outlook.recordRationing(Horizon.toDirection(row));
-        }
-        quotes.setRent(row, RentLadder.computeRent(boundary, row, rentLevel));
-
         boolean binding = rentLevel > 0
                 ? rentLevel > boundary.getRentLevel(row)
                 : openLevelCount < boundary.getOpenLevelCount(row);
@@ -259,7 +331,7 @@ public final class Clearing implements Allocator {
                 return 0;
             }
         }
-        return rowsToReport.isEmpty() && rowsToClear.isEmpty() && !headerChanged ? Long.MAX_VALUE : 0;
+        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged ? Long.MAX_VALUE : 0;
     }
 
     @Override
@@ -280,11 +352,14 @@ public final class Clearing implements Allocator {
         }
         for (Child child : children) {
             child.transfer(codec);
+            for (int row = 0; codec.isReading() && row < horizon.getRowCount(); row++) {
+                sums.addCurve(child, row);
+            }
         }
         outlook.transfer(codec);
 
         codec.transferBits(rowsToReport);
-        codec.transferBits(rowsToClear);
+        schedule.transfer(codec);
         headerChanged = codec.transfer(headerChanged);
         reviewing = codec.transfer(reviewing);
         forecastChanged = codec.transfer(forecastChanged);

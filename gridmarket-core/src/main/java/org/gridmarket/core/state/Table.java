@@ -78,6 +78,10 @@ public final class Table {
         System.arraycopy(cells, row * columnCount, destination, offset, columnCount);
     }
 
+    public boolean isRowEqual(int row, int[] values, int offset) {
+        return Arrays.equals(cells, row * columnCount, (row + 1) * columnCount, values, offset, offset + columnCount);
+    }
+
     public void copyRowFrom(int row, int[] source, int offset) {
         System.arraycopy(source, offset, cells, row * columnCount, columnCount);
     }
