@@ -250,7 +250,9 @@ public final class Link {
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
         for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
             int row = update.rows[offset] + rowShift;
-            if (row >= 0 && row < incoming.getRowCount() && (recovering || !incoming.isRowEqual(row, update.rows, offset + 1))) {
+            if (row >= 0
+                    && row < incoming.getRowCount()
+                    && (recovering || !incoming.isRowEqual(row, update.rows, offset + 1))) {
                 beforeRow.accept(row);
                 incoming.copyRowFrom(row, update.rows, offset + 1);
                 onRow.accept(row);

@@ -217,7 +217,8 @@ public final class Clearing implements Allocator {
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
     private boolean hasOutdatedTerms(int row) {
         return sum.get(Summary.FLOOR) > boundary.getCurtailmentLimit(row)
-                || (children.length > 0 && computeTerms(row) != children[0].getLink().getOutgoing(row, Signal.TERMS));
+                || (children.length > 0
+                        && computeTerms(row) != children[0].getLink().getOutgoing(row, Signal.TERMS));
     }
 
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */

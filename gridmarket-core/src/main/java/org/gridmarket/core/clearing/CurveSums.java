@@ -2,7 +2,6 @@ package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
 import org.gridmarket.core.allowance.Curve;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
 /** The children's curves, summed by row and kept current as summaries arrive. It is derived, so no snapshot holds it. */

@@ -1,6 +1,5 @@
 package org.gridmarket.core.clearing;
 
-import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -30,7 +29,10 @@ final class Escrow {
         return watts;
     }
 
-    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
+    /**
+     * Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first, even
+     * above a mandatory target: the cut to that target may itself wait for this curtailment.
+     */
     void grant(int row) {
         if (grantUpTo(row, true, boundary.getSafeLimit(row))) {
             grantUpTo(row, false, boundary.getTradingLimit(row));
@@ -45,11 +47,11 @@ final class Escrow {
             Child child = children[index];
             allowances[index] = child.getAllowance(row);
             requests[index] = allowances[index];
-            if (child.getTarget(row) > allowances[index] && child.getLink().isFresh()) {
-                long goal = floorsOnly ? child.getSummary(row, Summary.FLOOR) : Long.MAX_VALUE;
-                requests[index] = IntegerMath.clamp(goal, allowances[index], child.getTarget(row));
-                belowTarget = true;
-                requested |= requests[index] > allowances[index];
+            belowTarget |= child.getTarget(row) > allowances[index];
+            long goal = floorsOnly ? child.getSummary(row, Summary.FLOOR) : child.getTarget(row);
+            if (goal > allowances[index] && child.getLink().isFresh()) {
+                requests[index] = goal;
+                requested = true;
             }
         }
         if (requested) {
