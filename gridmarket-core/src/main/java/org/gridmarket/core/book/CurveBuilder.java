@@ -81,14 +81,19 @@ final class CurveBuilder {
                 slots.set(Horizon.toSlot(row));
             }
         }
+        // An order that fills in another slot leaves this queue without changing this row.
+        for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
+            if (overstatesQueue(Horizon.toRow(slot, direction))) {
+                slots.set(slot);
+            }
+        }
         return slots;
     }
 
     /** Returns whether the parent believes in a queue that has left headroom at the gate unused. */
     private boolean overstatesQueue(int row) {
         Link link = book.boundary.getLink();
-        return horizon.hasReachedGate(Horizon.toSlot(row))
-                && book.offers.getFreeWatts(row) > 0
+        return book.offers.getFreeWatts(row) > 0
                 && link.getOutgoing(row, Summary.RENT_POINTS) > link.getOutgoing(row, Summary.FLOOR);
     }
 
@@ -105,7 +110,6 @@ final class CurveBuilder {
         return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
                 || inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row)
-                || overstatesQueue(row)
                 || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
