@@ -38,11 +38,11 @@ enum PlantedFault {
             "homes\\.transfer\\(codec\\)",
             "(codec.isReading() ? homes : new Table(homes.getRowCount(), homes.getColumnCount())).transfer(codec)"),
 
-    /** Some postings to the supplier are 10^-8 pounds too high. */
+    /** A posting to the supplier's account, while its total is zero, is 10^-8 pounds too high. */
     ONE_UNIT_MONEY_ERROR(
             "settlement/Ledger.java",
             "PAID_TO_SUPPLY, amount\\)",
-            "PAID_TO_SUPPLY, amount % 97 == 1 ? amount + 1 : amount)");
+            "PAID_TO_SUPPLY, amount != 0 && totals[PAID_TO_SUPPLY] == 0 ? amount + 1 : amount)");
 
     private static final Path SOURCE_DIRECTORY = Path.of("src/main/java/org/gridmarket/core");
 
