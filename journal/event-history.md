@@ -38,3 +38,7 @@ let any client make a replica discard its data. The reader first checks the segm
 ## Open
 
 Nothing deletes old segments. At 75 bytes an event, 20 million events a day add 1.5 GB a day to one set of replicas.
+
+The archive's retention was not extended to them. A [handoff](market-handoff.md) copies and verifies each device's events from
+the first, and the audit takes the network and the sequences from position 0. Pruning needs both to accept a later start, a
+place for the operations and settlement in a deleted segment, and an answer for a repeat whose decision is gone.

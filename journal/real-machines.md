@@ -25,7 +25,7 @@ the same core.
 
 | Term | First estimate | Measured | How |
 |---|---|---|---|
-| An idle node with a full book | 0 | 10 to 22% of the core, of which the JVM is under half | `/proc/stat` |
+| An idle node with a full book | 0 | 10 to 22% of the core, of which the JVM is about half | `/proc/stat` |
 | An append with fdatasync | 650 to 1,600 µs | 115 µs of CPU, 370 µs elapsed | `dd oflag=dsync` |
 | An entry on one replica, with its messages and thread switches | | About 0.8 ms | 454 fewer fsyncs a second saved about 35 points of CPU |
 | Ticks for a million devices | Under 1% | 37 to 60% of the JVM's samples | Profiles while the book filled |
@@ -58,7 +58,7 @@ the long wait is that each loss came before the previous replica could vote agai
 - That a start time for the load machines could be estimated. Filling a book took from 103 to 240 s, and three runs were lost.
   The load machines now wait for each other.
 - That a 1.7 s stall after three minutes was a snapshot or a collection. Neither had run. One tick takes that long on every
-  shard at the same market time.
+  shard every five market minutes, and 2 to 4.5 s at the gate.
 - That sending quotes by elapsed time, not on every second tick, would keep them fresher under overload. The oldest was 2.2 to
   2.4 s with it, and 2.2 to 3.1 s without it on another workload. Commit `890e53a` has it; it was reverted.
 
