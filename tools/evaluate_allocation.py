@@ -232,11 +232,20 @@ def measure_cost(run: Run, summary: dict[str, Any]) -> Row:
     }
 
 
-def measure_share_of_optimum(run: Run, side: str, cache_path: Path) -> str:
+def measure_share_of_optimum(run: Run, side: str, cache_path: Path) -> Row:
     if not cache_path.exists():
         cache_path.write_text(str(run.compute_optimum_wh(side)))
     served_wh = sum(run.compute_served_wh(key) for key, order in run.orders.items() if order["side"] == side)
-    return f"{100 * served_wh / float(cache_path.read_text()):.1f}"
+    cancelled_wh = sum(
+        abs(slot_wh.total())
+        for key, slot_wh in run.import_wh.items()
+        if key not in run.orders and run.scenario.revisions[key][0]["side"] == side
+    )
+    optimum_wh = float(cache_path.read_text())
+    return {
+        "% of optimum": f"{100 * served_wh / optimum_wh:.1f}",
+        "To cancelled orders": f"{100 * cancelled_wh / optimum_wh:.1f}",
+    }
 
 
 def describe_summary(summary: dict[str, Any], side: str) -> Row:
@@ -272,7 +281,7 @@ def evaluate_case(options: argparse.Namespace, name: str, seed: int) -> dict[str
     scenario_directory = options.work_directory / f"{name}-seed-{seed}"
     if not scenario_directory.exists():
         run_gridmarket(options, ["generate", *case.generate_arguments.split(), f"--seed={seed}"], scenario_directory)
-    service: Row = {"Violations": "-", "% of optimum": "-"}
+    service: Row = {"Violations": "-", "% of optimum": "-", "To cancelled orders": "-"}
     with tempfile.TemporaryDirectory(dir=options.work_directory) as directory_name:
         output_directory = Path(directory_name)
         parameters = [f"--parameter={parameter}" for parameter in options.parameter]
@@ -282,7 +291,7 @@ def evaluate_case(options: argparse.Namespace, name: str, seed: int) -> dict[str
         run = Run(options.checker, scenario_directory, output_directory)
         summary = json.loads((output_directory / "summary.json").read_text())
     if case.solves_energy_optimum:
-        service["% of optimum"] = measure_share_of_optimum(run, case.side, scenario_directory.with_suffix(".optimum"))
+        service |= measure_share_of_optimum(run, case.side, scenario_directory.with_suffix(".optimum"))
     tables = {"Service": service | describe_summary(summary, case.side)}
     if case.fairness_node:
         tables["Fairness"] = measure_fairness(run, case.fairness_node)

@@ -1,0 +1,67 @@
+# Allocation rules compared
+
+## Problem
+
+It was not known what each rationing rule adds, or whether a simpler mechanism does as well.
+
+## Method
+
+`tools/evaluate_allocation.py` on seed 101, with one change at a time and without the violation check. Seeds differ by up to
+1 point of the optimum on one day and 0.2 on a fortnight, and by up to 10 points in bronze's worst 1%. Two variants are patches:
+
+- [`fixed-allowances.patch`](studies/fixed-allowances.patch): a parent divides its budget by its children's capacity and
+  ignores their demand.
+- [`lottery.patch`](studies/lottery.patch): in the style of Fair Play, the rank is a draw for each slot, weighted by level and
+  past shortfall. All other rules stay, so this is not a reimplementation of that mechanism.
+
+The last four columns are from `shortage-20`, except for gold. Pairs are silver / bronze. The worst 1% is relative to the feeder's mean.
+
+| Variant | First day, % of optimum | Fortnight | Export day | Gold at 50% shortage | Worst 1% | Early minus late | Rent, % |
+|---|---|---|---|---|---|---|---|
+| Defaults | 97.5 | 97.8 | 93.9 | 100 | 96 / 91 | 0.4 / 1.8 | 26 |
+| First come | 85.1 | 86.5 | 91.1 | 45.7 | 0 / 0 | 80 / 78 | 5 |
+| Fixed allowances | 93.1 | 90.7 | 91.1 | 96.5 | 91 / 79 | 0.7 / 2.2 | 26 |
+| Lottery | 96.3 | 97.2 | 91.2 | 100 | 82 / 63 | 5.5 / 8.8 | 26 |
+| `advance_share_gain=0` | 87.3 | 88.9 | 91.6 | 96.8 | 50 / 18 | 37 / 78 | 12 |
+| `rank_by_shortfall=0` | 95.3 | 95.1 | 91.4 | 54.1 | 31 / 16 | 12 / 15 | 25 |
+| `shortfall_decay_permille=1000` | 97.5 | 97.8 | 93.9 | 100 | 78 / 61 | 6.3 / 12 | 24 |
+| `cold_start_pressure_permille=1000` | 87.4 | 97.1 | 91.6 | 100 | 96 / 91 | 0.7 / 2.2 | 25 |
+| No holdback | 97.5 | 97.8 | 94.2 | 99.7 | 96 / 91 | 0.5 / 1.7 | 26 |
+| `min_advance_permille=0` | 97.5 | 97.9 | 92.5 | 100 | 96 / 92 | 0.0 / 1.4 | 28 |
+| `max_curve_rent=500` | 97.4 | 97.7 | 94.2 | 100 | 96 / 92 | 0.4 / 1.7 | 10 |
+| `max_curve_rent=0` | 97.3 | 97.7 | 94.2 | 100 | 96 / 91 | 0.3 / 1.8 | 2 |
+
+## Findings
+
+- The advance share gives most of the energy: 9 of the 11 points over first come. The cold start gives the same on a first day.
+- Rank and history give the fairness. A lottery serves nearly as much, but 14 nights do not average out its draws.
+- Fixed allowances lose 7 points, and widen the gap between small and large feeders from 3 / 5 points to 15 / 22.
+- Holdback matters only in a deep shortage. Without it, at 50%, the worst 1% of gold homes fall from 99.6% to 95.2%.
+- Curve rent adds at most 0.2 point and takes a quarter of charges. It stays at £20/MWh because it is the price signal for
+  congestion, and a lower value raised supply cost on `herding` by 2% (a tuning seed). The allocation alone does not justify it.
+
+## A minimum advance share
+
+On a scarce first day a silver order got nothing firm, though silver ended at 95%. Tuning seeds; silver's figures:
+
+| Minimum for gold and silver | First day: % of optimum, % firm at once | 20% shortage: the same | Worst 1% at 50% | Early minus late at 50% |
+|---|---|---|---|---|
+| None | 96.1, 29 | 98.1, 33 | 91 | 0.7 |
+| 50% in the cold start only | 96.0, 56 | 98.0, 36 | 92 | 1.4 |
+| 25% always | Not run | 97.9, 48 | 67 | 4.8 |
+| 50% always | Not run | 97.5, 63 | 37 | 21.2 |
+| 50% − 1.5 × level shortfall | 96.0, 56 | 97.9, 46 | 91 | 1.4 |
+| **50% − 2 × level shortfall** | 96.0, 56 | 98.0, 41 | 91 | 1.3 |
+
+This table's worst 1% is the first percentile, which reads higher than the mean of the worst 1% used above. A fixed minimum
+fails once it nears the share that the level is served: early orders take all of it.
+
+## What failed
+
+- **Export.** Seven other settings of the advance share, cold start, silver weight and expected pace gave 89.8% to 93.6% of the
+  optimum, against 93.1% to 93.3%. In one slot-by-slot comparison the market put 0.9 MWh of buys after the sellers' windows,
+  where they relieve nothing, and sold 0.5 MWh less than the optimum. Moving relief is the next thing to try, not rationing.
+- **Inflating and then cancelling** lifts a home from 81% of its need to all of it. The first idea was a penalty on cancels. It
+  was not built, because ordering 30% more and never cancelling gains the same. Any rule that equalizes shares of requests
+  rewards larger requests. Equal energy per home would not, but gives up equal shares; checking requests needs meter data.
+- **Tuning seeds flattered the fortnight:** 98.0% at 20% shortage, against 97.7% to 97.8% on fresh seeds.
