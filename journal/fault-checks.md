@@ -51,6 +51,19 @@ not written it reviewed the change, and found it as strict. The assertion, seeds
 excludes only the state between `clear()` and the end of one restore; a restore that lost values would still fail, because the
 copy is not retried. The product has no such race: `ShardState` is closed before a restore and replaced whole.
 
+## Review of the planted bugs' expectations
+
+Two lists in `tools/plant_faults.py` were widened after a run. A model that had not written them found both additions right
+in substance and too broad in form, because a promise's name covers several checks.
+
+| Addition | Why it is right | What it also accepted | Now |
+|---|---|---|---|
+| `QUOTES` for lost data | One version with two sets of prices means that a published entry was replaced | An expired or mispriced quote | Only the reissued version |
+| `AUDIT` for a regrant before release | The audit checks the same limits, after every entry | Any of the audit's other checks, and an engine exception | Only its `LIMITS` |
+
+All nine bugs were caught on the first run with the narrower lists. The missing fsync ran twice, and showed once as a stale
+read and once as a reissued version.
+
 ## Wrong guesses
 
 - That the clients' samples would catch a regrant before release. The overloads that the audit listed were about 0.5% and

@@ -24,11 +24,12 @@ class PlantedBug:
     pattern: str
     replacement: str
     check_arguments: str
-    expected_promises: tuple[str, ...]
+    # Regular expressions, one of which must match the start of a violation's "PROMISE: description".
+    expected_violations: tuple[str, ...]
 
 
 # A shard that has lost entries also issues their quote versions again. The run ends at whichever shows first.
-LOST_DATA = ("QUOTES", "DURABILITY", "EXACTLY_ONCE", "EVENT_ORDER", "LINEARIZABLE_READS")
+LOST_DATA = ("QUOTES: .* has two sets of prices", "DURABILITY", "EXACTLY_ONCE", "EVENT_ORDER", "LINEARIZABLE_READS")
 BUGS = {
     # The leader counts an entry as replicated as soon as it has sent it.
     "acknowledge-before-commit": PlantedBug(
@@ -65,7 +66,7 @@ BUGS = {
         r"(child|children\[index\])\.getAllowance\(row\)",
         r"Math.min(\g<0>, \1.getTarget(row))",
         "--nodes 6 --kinds cut_parents",
-        ("LIMITS", "AUDIT"),
+        ("LIMITS", "AUDIT: LIMITS"),
     ),
     "quotes-never-expire": PlantedBug(
         "core.time.ShardClock",
@@ -132,6 +133,15 @@ def run_check(bug: PlantedBug, scratch_directory: Path) -> str:
     return result.stdout + result.stderr
 
 
+def parse_violations(output: str) -> list[str]:
+    """Returns each violation that the report in `output` lists, as "PROMISE: description"."""
+    return [
+        f"{promise}: {description.strip()}"
+        for promise, descriptions in re.findall(r"^  FAIL  (\w+):.*\n((?: {10}.*\n)+)", output, re.MULTILINE)
+        for description in descriptions.splitlines()
+    ]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=BUGS, help="repeatable; by default all")
@@ -142,13 +152,11 @@ def main() -> int:
         start_seconds = time.monotonic()
         scratch_directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
         output = run_check(BUGS[name], scratch_directory)
-        violated_promises = re.findall(r"^  FAIL  (\w+):", output, re.MULTILINE)
-        if set(violated_promises) & set(BUGS[name].expected_promises):
+        expected_pattern = "|".join(BUGS[name].expected_violations)
+        violations = [violation for violation in parse_violations(output) if re.match(expected_pattern, violation)]
+        if violations:
             shutil.rmtree(scratch_directory)
-            print(
-                f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {', '.join(violated_promises)}",
-                flush=True,
-            )
+            print(f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {violations[0]}", flush=True)
         else:
             missed_count += 1
             print(f"MISSED  {name}\n{output}", flush=True)
