@@ -48,6 +48,7 @@ public record TestClient(ShardCluster cluster) {
                                     .importFlow()
                                     .allowanceWatts()
                             > 0);
+            awaitCondition().until(() -> client.getMarket(feederId).overview().quoting());
         }
         return client;
     }
