@@ -91,7 +91,11 @@ final class Offers {
             quotes.setRent(exportRow, exportRent);
             refreshRow(importRow, boundary.getEnergyPrice(importRow) + importRent - exportRent);
             refreshRow(exportRow, maker.computeCost(exportRow, 0));
-            crossingSlots.set(slot, getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
+            // After clock skew the import row can open first, while the export row has no energy price yet.
+            crossingSlots.set(
+                    slot,
+                    boundary.isOpen(exportRow)
+                            && getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
         }
     }
 
