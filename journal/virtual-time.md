@@ -47,7 +47,7 @@ At speed 120 ticks were still 84% of the profile: serving queues 31%, rebuilding
 
 ## Full size
 
-The five-minute target is not shown. Both attempts ran on a machine with a load average near 100 and were stopped.
+The five-minute target is not met. The first two attempts ran on a machine with a load average near 100 and were stopped.
 
 | Engine | CPU used | Market time covered |
 |---|---|---|
@@ -57,5 +57,11 @@ The five-minute target is not shown. Both attempts ran on a machine with a load 
 The budget is 2,400 s of CPU. The first attempt's profile: ticks 73% (serving queues 27%, curves 17%, summaries and signals
 14%), commands 11%, the reading thread 12%. The full network with only 10,000 devices took 191 s of CPU, so that much is the
 cost of the markets alone; its report was 72 kB.
+
+The first complete run (seed 4) came after the changes in [parent-clearing.md](parent-clearing.md). Pinned to 8 cores of a
+machine with a load average near 40, it took 409 s and 1,881 s of CPU, so only 4.6 cores were busy on average. Near the
+end, three of the 12 shards were still running; they have 178,000 to 536,000 devices each. Its profile: feeders' curves 34%,
+commands 12%, parents 12%, serving queues 8%, reviews 6%, and the serial merge of fills 1.3% (25 s). About 50 s passed
+outside the timeline. Running the largest shards first and merging in parallel were not tried.
 
 At scale 0.025, all four files were byte-identical between JDK 17 with two busy threads and JDK 25 with one.
