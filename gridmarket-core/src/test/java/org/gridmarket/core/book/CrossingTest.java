@@ -1,0 +1,68 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
+import org.junit.jupiter.api.Test;
+
+class CrossingTest {
+    private static final long START_MILLIS =
+            Instant.parse("2027-01-12T18:00:00Z").toEpochMilli();
+    private static final int ENERGY_PRICE = -3890;
+
+    @Test
+    void sellKeepsItsLimitPriceWhileOnlyTheImportRowIsOpen() {
+        List<String> filledDeviceIds = new ArrayList<>();
+        ShardClock clock = new ShardClock();
+        clock.advance(1, START_MILLIS, 0);
+        clock.issueQuoteVersion();
+        Boundary boundary = new Boundary(
+                new NetworkNode("feeder", null, NodeKind.FEEDER, 0, 0), 0, new Horizon(new Rules(), clock));
+        Workspace workspace = new Workspace(clock, event -> {
+            if (event.getChangeCount() > 0) {
+                filledDeviceIds.add(event.getDeviceId());
+            }
+            return 0;
+        });
+        Feeder feeder = new Feeder(List.of("feeder"), boundary, new QuoteHistory(boundary), workspace);
+        placeOrder(feeder, "buyer", Side.BUY, OrderTerms.NO_LIMIT_PRICE);
+        placeOrder(feeder, "limited-seller", Side.SELL, -28);
+
+        for (Direction direction : List.of(Direction.IMPORT, Direction.EXPORT)) {
+            boundary.setSupply(Horizon.toRow(0, direction), 0, ENERGY_PRICE);
+            feeder.invalidate(Horizon.toRow(0, direction));
+            feeder.allocate();
+            assertThat(filledDeviceIds).isEmpty();
+        }
+
+        placeOrder(feeder, "seller", Side.SELL, ENERGY_PRICE);
+        feeder.allocate();
+        assertThat(filledDeviceIds).containsExactly("seller", "buyer");
+    }
+
+    private static void placeOrder(Feeder feeder, String deviceId, Side side, int limitPrice) {
+        feeder.getEnrolment().enrol(List.of(new Device(deviceId, deviceId, "feeder", DeviceKind.BATTERY, 7000, 7000)));
+        OrderTerms terms =
+                new OrderTerms(side, 1000, START_MILLIS, START_MILLIS + 1_800_000, 7000, ServiceLevel.GOLD, limitPrice);
+        feeder.decide(
+                feeder.getDevices().getDeviceCount() - 1,
+                new Command(deviceId, 1, Action.PLACE, "order", terms, Command.NO_QUOTE));
+    }
+}
