@@ -56,6 +56,12 @@ final class CurveBuilder {
                 || book.queueChanges[1].hasNewChanges();
     }
 
+    /** Returns whether the parent counts on headroom in {@code row} that is sold, which would delay a derating. */
+    boolean isUrgent(int row) {
+        return book.positions.getFloor(row)
+                > Math.max(book.boundary.getTarget(row), book.boundary.getLink().getOutgoing(row, Summary.FLOOR));
+    }
+
     void publishCurves() {
         for (Direction direction : Direction.BOTH) {
             BitSet slots = selectSlots(direction);

@@ -33,6 +33,9 @@ public final class Feeder implements Allocator {
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
+    private final ScanThrottle curveThrottle = new ScanThrottle(20, 30_000);
+    private final ScanThrottle queueThrottle = new ScanThrottle(4, 1000);
+
     /** @param pathIds the markets from the root down to this one */
     public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         book = new Book(pathIds, boundary, quotes, workspace);
@@ -69,7 +72,6 @@ public final class Feeder implements Allocator {
 
     @Override
     public void invalidate(int row) {
-
         book.offers.refresh(Horizon.toSlot(row));
         curtailer.checkRow(row);
 
@@ -79,7 +81,6 @@ public final class Feeder implements Allocator {
     @Override
     public void review() {
         for (int row = 0; row < horizon.getRowCount(); row++) {
-
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
             curtailer.checkRow(row);
         }
@@ -92,7 +93,9 @@ public final class Feeder implements Allocator {
         curveBuilder.review();
 
         book.offers.markImproved(0, horizon.getSlotCount());
+        queueThrottle.reset();
         nextCurveMillis = 0;
+        curveThrottle.reset();
     }
 
     @Override
@@ -125,9 +128,12 @@ public final class Feeder implements Allocator {
         closer.expireOrders(clock.getMarketMillis() / 1000);
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
+            if (curveBuilder.isUrgent(row)) {
+                curveThrottle.reset();
+            }
         }
 
-        if (curveBuilder.hasChanges() && clock.getRealMillis() >= nextCurveMillis) {
+        if (curveBuilder.hasChanges() && clock.getRealMillis() >= nextCurveMillis && curveThrottle.tryAcquire(book)) {
             nextCurveMillis = clock.getRealMillis()
                     + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
                     - ShardClock.TICK_MILLIS / 2;
@@ -153,12 +159,14 @@ public final class Feeder implements Allocator {
 
     @Override
     public void allocate() {
-
         if (curtailer.curtail()) {
             nextCurveMillis = 0;
+            curveThrottle.reset();
         }
         queueServer.servePendingReleases();
-        queueServer.serveOrders();
+        if (book.offers.hasImprovedRows() && queueThrottle.tryAcquire(book)) {
+            queueServer.serveOrders();
+        }
         crosser.crossQueues();
     }
 
@@ -191,5 +199,7 @@ public final class Feeder implements Allocator {
         enrolment.transfer(codec);
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
+        curveThrottle.transfer(codec);
+        queueThrottle.transfer(codec);
     }
 }

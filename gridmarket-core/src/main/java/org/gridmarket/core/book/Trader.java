@@ -257,7 +257,7 @@ final class Trader {
                 type == EventType.EXPIRED ? OrderStatus.EXPIRED : book.getStatus(order),
                 orders.getFilledWh(order),
                 orders.isQueued(order) && type != EventType.EXPIRED ? orders.getUnfilledWh(order) : 0,
-                pending ? plan.sumReleasedWh(schedule) : 0);
+                pending ? Math.max(1, plan.sumReleasedWh(schedule)) : 0);
         event.emit(book, orders.getDevice(order), type, command);
     }
 }

@@ -44,7 +44,7 @@ public interface DeviceEvent {
     /** Returns the order's energy that waits in the queue. */
     long getQueuedWh();
 
-    /** Returns the cancelled or amended energy that stays firm because others rely on it. It queues for release. */
+    /** Returns the cancelled or amended energy that stays firm because others rely on it. It queues for release, and is at least 1 while any power does. */
     long getPendingReleaseWh();
 
     long getQuoteVersion();

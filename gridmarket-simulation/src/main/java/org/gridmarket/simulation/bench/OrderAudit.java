@@ -182,8 +182,8 @@ final class OrderAudit {
         }
         if (order.energyWh == 0
                 && event.getPendingReleaseWh() == 0
-                && order.schedule.hasEnergyAfter(event.getTimeMillis() + NOTICE_MILLIS)) {
-            report(Check.SCHEDULE, event, "keeps cancelled energy without reporting a pending release");
+                && !order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
+            report(Check.SCHEDULE, event, "keeps cancelled power without reporting a pending release");
         }
         if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + event.getPendingReleaseWh())) {
             report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");

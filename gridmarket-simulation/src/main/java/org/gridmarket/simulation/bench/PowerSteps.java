@@ -1,9 +1,6 @@
 package org.gridmarket.simulation.bench;
 
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import org.gridmarket.core.Units;
-import org.gridmarket.core.network.BaseLoad;
 
 /** A step function of power over time, stored as its changes in time order. It suits the few steps of one order. */
 final class PowerSteps {
@@ -34,23 +31,6 @@ final class PowerSteps {
             }
         }
         return true;
-    }
-
-    /** Returns whether any step after {@code fromMillis} holds a whole Wh within a half hour. Less rounds to 0. */
-    boolean hasEnergyAfter(long fromMillis) {
-        long watts = 0;
-        for (int index = 0; index + 2 < length; index += 2) {
-            watts += steps[index + 1];
-            long start = Math.max(steps[index], toOffset(fromMillis));
-            while (start < steps[index + 2]) {
-                long end = Math.min(steps[index + 2], (start / BaseLoad.PERIOD_MILLIS + 1) * BaseLoad.PERIOD_MILLIS);
-                if (Units.computeEnergyWh(watts, TimeUnit.MILLISECONDS.toSeconds(end - start)) != 0) {
-                    return true;
-                }
-                start = end;
-            }
-        }
-        return false;
     }
 
     private void addStep(int offset, int watts) {
