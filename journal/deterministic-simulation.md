@@ -48,9 +48,24 @@ curtailments. That engine lacked the fix for bug 8. The run **failed** on 50 see
 
 - 12 reported a curtailment without a cause. The checker forgot operator changes when a feeder joined before the first
   event. With the checker corrected, all 12 pass.
-- 38 lacked progress, and 25 of them still do on the present engine. In 18, a change stays pending. The four examined
+- 38 lacked progress, and 25 of them still did on the next engine. In 18, a change stayed pending. The four examined
   (seeds 3174, 13780, 15576, 24704) are the curtailment deadlock below, with the excess in an ancestor's allowances, where
-  the checker does not recognise it. In 7, headroom idles (25625, 32798, 34865, 41103, 68742, 76106, 88015). These are open.
+  the checker does not recognise it. In 7, headroom idled (25625, 32798, 34865, 41103, 68742, 76106, 88015).
+
+Two later runs also **failed**, on fewer seeds. A new market parameter changes every seed's workload, so a seed number
+applies only to its own engine.
+
+| Engine | Seeds | Safety violations | Without progress | Deadlock | Window's edge |
+|---|---|---|---|---|---|
+| Bugs 15 and 16 fixed, before `min_advance_permille` | 1 to 100,000 | 1 (bug 18) | 18: 15 idle headroom, 3 pending changes | 83 | 809 |
+| Bugs 17 and 18 fixed (a511d6f) | 100,001 to 140,000 | 0 | 7 | 44 | 376 |
+
+The fixes for bugs 15 and 16 left 3 of the 25 seeds failing, and that for bug 17 cleared 2 of the 18. Pending changes fell
+from 18 to 3, but idle headroom rose from 7 to 15. The rank rules and the clearing schedule changed in between too, and
+the cause of the rise is unknown.
+
+The last run's seeds are open and not diagnosed: idle headroom in 104948, 108610, 112432, 114001 and 135519, an obligation
+that stays in 132664, and a pending change in 132854.
 
 ### Bugs found
 
@@ -70,6 +85,10 @@ curtailments. That engine lacked the fix for bug 8. The run **failed** on 50 see
 | 12 | The end of another order's fill freed a device's rating with no wake-up | Simulation |
 | 13 | The parent's deadband starved small pending releases | 6 of 8,000 seeds |
 | 14 | Feeders requested power that they could not take, and starved their siblings | 6 of 8,000 seeds |
+| 15 | A parent held allowance above its own capacity for a blocked curtailment, so an ancestor's derating stayed pending | Simulation |
+| 16 | A mandatory target capped the grant that the cut to that target waited for | Simulation |
+| 17 | An order that filled in another slot stayed in the gate's curve, and held headroom | 2 of 100,000 seeds |
+| 18 | With only a slot's import row open, a sell crossed below its limit price. This was a wrong answer, not a stall | 1 of 100,000 seeds |
 
 ### Two limitations that remain
 
@@ -111,7 +130,7 @@ seeded simulation. The test suite stops each search after 8,000 states.
 | Regrant before release | `ESCROW`, in the exploration too | 14 |
 | A parent that trusts curves | `ESCROW` | 14 |
 | Fairness history dropped from snapshots | `REPLICAS_AGREE` | 13 |
-| One posting in about 97 is 10⁻⁸ pounds too high | `AUDIT` | 11 |
+| A feeder's first posting to the supplier is 10⁻⁸ pounds too high | `AUDIT` | 20 |
 
 ## Stale summaries and herding
 
@@ -141,7 +160,7 @@ reference feeder has no parent, one order per home, and a fixed time.
 
 ## Wrong guesses
 
-- The expected bugs were in safety under reordering and skew. There were none: most of the 14 were stalls.
+- The expected bugs were in safety under reordering and skew. Only bug 18 was of that kind; most were stalls.
 - The first progress check read a parent's position, which is only what its children last reported. It now sums the
   feeders' own. It also gave a pending release no slack ahead of the gate; it now allows the deadband there, and none
   from the gate on.
