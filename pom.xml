@@ -186,10 +186,13 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
+            <!-- The cluster tests mostly wait for ticks and timeouts, so two forks pay even on two cores. -->
+            <forkCount>2</forkCount>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>
               <gridmarket.projectDirectory>${maven.multiModuleProjectDirectory}</gridmarket.projectDirectory>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
+              <gridmarket.portRangeIndex>$${surefire.forkNumber}</gridmarket.portRangeIndex>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -13,18 +13,24 @@ import org.gridmarket.protocol.control.Member;
 public final class LoopbackPorts {
     public static final String HOST = "127.0.0.1";
 
-    /** Operating systems take the ports of outgoing connections from above this range. */
+    /** Operating systems take the ports of outgoing connections from above these ranges. */
     private static final int MIN_BASE_PORT = 10_000;
 
-    private static final int MAX_BASE_PORT = 16_000;
+    private static final int RANGE_COUNT = 2;
+    private static final int PORTS_PER_RANGE = 3000;
     private static final int ATTEMPT_COUNT = 100;
 
     private LoopbackPorts() {}
 
-    /** Returns the first of {@code portCount} consecutive free ports. */
+    /**
+     * Returns the first of {@code portCount} consecutive free ports. They are not reserved, so processes that start
+     * clusters concurrently should differ in the system property {@code gridmarket.portRangeIndex}.
+     */
     static int findFreeRange(int portCount) {
+        int minPort = MIN_BASE_PORT
+                + PORTS_PER_RANGE * Math.floorMod(Integer.getInteger("gridmarket.portRangeIndex", 0), RANGE_COUNT);
         return ThreadLocalRandom.current()
-                .ints(ATTEMPT_COUNT, MIN_BASE_PORT, MAX_BASE_PORT)
+                .ints(ATTEMPT_COUNT, minPort, minPort + PORTS_PER_RANGE)
                 .filter(first -> isRangeFree(first, portCount))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("found no range of " + portCount + " free ports"));
