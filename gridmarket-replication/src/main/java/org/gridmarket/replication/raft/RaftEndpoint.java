@@ -17,6 +17,7 @@ import com.google.protobuf.Message;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -205,7 +206,12 @@ public final class RaftEndpoint {
     /** Waits for the queued handlers, so that none touches the storage afterwards. */
     public void close() throws InterruptedException {
         executor.shutdown();
-        executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+        if (!executor.awaitTermination(context.electionTimeout().toNanos(), TimeUnit.NANOSECONDS)) {
+            // A handler that asked the library's log manager for the last entry during its shutdown gets no answer.
+            List<Runnable> queuedHandlers = executor.shutdownNow();
+            executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
+            queuedHandlers.forEach(Runnable::run);
+        }
     }
 
     /** Sends no response after a storage failure, because the library ignores some failed writes of the term. */
