@@ -1,5 +1,7 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -38,6 +40,15 @@ public record ClusterBackup(Path directory) {
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STATE_FILE_NAME = "control-state.bin";
     private static final String OWNER_ID = "backup";
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private static final class ExportLostException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        ExportLostException(String message) {
+            super(message);
+        }
+    }
 
     private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export)
             implements SnapshotSupplier {
@@ -52,9 +63,12 @@ public record ClusterBackup(Path directory) {
                     .setExportId(export.getExportId())
                     .setFileIndex(fileIndex)
                     .setOffsetBytes(offsetBytes);
-            return Futures.await(
-                            cluster.callNode(nodeId, NodeRequest.newBuilder().setReadExport(read)))
-                    .getData();
+            NodeResponse response = Futures.await(
+                    cluster.callNode(nodeId, NodeRequest.newBuilder().setReadExport(read)));
+            if (!response.getExportFailure().isEmpty()) {
+                throw new ExportLostException(nodeId + ": " + response.getExportFailure());
+            }
+            return response.getData();
         }
 
         void closeExport() {
@@ -67,6 +81,20 @@ public record ClusterBackup(Path directory) {
         if (Files.exists(directory)) {
             throw new InvalidInputException("output directory " + directory + " already exists");
         }
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return copyCluster(cluster);
+            } catch (ExportLostException exception) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw new ClusterException(
+                            "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
+                }
+            }
+        }
+    }
+
+    private int copyCluster(ClusterMaintenance cluster) throws IOException {
         ControlState before = cluster.readState();
         if (before.getLoad().getPhase() != Load.Phase.LOADED) {
             throw new InvalidInputException("the cluster's load has not finished");
@@ -82,9 +110,14 @@ public record ClusterBackup(Path directory) {
             throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
         }
         PrivateFiles.createDirectories(directory);
-        for (Map.Entry<Integer, RemoteSnapshot> entry : snapshots.entrySet()) {
-            ReplicaDirectories.importSnapshot(getLogDirectory(entry.getKey()), OWNER_ID, entry.getValue());
-            entry.getValue().closeExport();
+        try {
+            for (Map.Entry<Integer, RemoteSnapshot> entry : snapshots.entrySet()) {
+                ReplicaDirectories.importSnapshot(getLogDirectory(entry.getKey()), OWNER_ID, entry.getValue());
+                entry.getValue().closeExport();
+            }
+        } catch (ExportLostException exception) {
+            snapshots.values().forEach(RemoteSnapshot::closeExport);
+            throw exception;
         }
         ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
         return snapshots.size();

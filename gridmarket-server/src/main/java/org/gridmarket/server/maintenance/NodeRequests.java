@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -104,7 +103,7 @@ public final class NodeRequests implements AutoCloseable {
             }
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
             case SET_PAUSED -> control.setPaused(request.getSetPaused());
-            case READ_EXPORT -> response.setData(readChunk(request.getReadExport()));
+            case READ_EXPORT -> readChunk(request.getReadExport(), response);
             case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());
             case KIND_NOT_SET -> throw new InvalidInputException("the node request has no known kind");
         }
@@ -128,15 +127,16 @@ public final class NodeRequests implements AutoCloseable {
                 });
     }
 
-    private ByteString readChunk(ExportRead read) {
+    private void readChunk(ExportRead read, NodeResponse.Builder response) {
         SnapshotExport export = exportsById.getIfPresent(read.getExportId());
         if (export == null) {
-            throw new InvalidInputException("export " + read.getExportId() + " has expired");
+            response.setExportFailure("export " + read.getExportId() + " has expired");
+            return;
         }
         try {
-            return export.readChunk(read.getFileIndex(), read.getOffsetBytes());
+            response.setData(export.readChunk(read.getFileIndex(), read.getOffsetBytes()));
         } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            response.setExportFailure(exception.toString());
         }
     }
 
