@@ -44,6 +44,24 @@ Reading the replication module for the list of promises found more:
 The earlier benchmark's failovers of 1.8 and 2.5 s fit a split vote. Its 14 s stall has no logs and did not recur after a single
 kill. `OVERLAPPING` produces such waits when a node dies while another is still starting, which is the rejoin gate's price.
 
+## Seeds 101 to 105
+
+Two of five runs passed. Seed 103 failed `RECOVERY`; seeds 102 and 105 hung, and were stopped after a thread dump. No client saw
+a wrong answer, but these three runs did not reach the replay and the audit.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The control shard stayed leaderless after `all_disks_full` (seed 102, after 79 faults) | A write failed during an election. The handler waited in the library's `getLastLogId` for a log manager that had stopped, the replica's restart waited for the handler, and its peers waited for its rejoin report | `RaftEndpoint.close` interrupts a handler after one election timeout |
+| A backup hung until the 5 minute client timeout (seed 103, after 35 faults). Seed 105 hung in the same read, after 43 | A source node restarted and forgot its export. That was reported as `UNAVAILABLE`, which the client retries | The node reports a lost export in its response, and the backup starts again |
+
+Neither fix has a deterministic test. The library's timer threads also call `getLastLogId`, and nothing interrupts those.
+
+The test suite found two more: the bundle's `-Xms` exceeded the `-Xmx` of `demo` and `fault-check`, so no node started; and
+`bench` waited five minutes for a dead node on a loaded cluster.
+
+On two cores of the busy machine, `mvn verify` without the core's tests took 536 s in one fork, and 535 s without the
+optimizing compiler. With two forks, and with the core's tests, it took 515 and 543 s.
+
 ## Review of a changed test
 
 "Keep test reads from overlapping a snapshot restore" changed `RandomFaultTest`'s fixture after a failure. A model that had
