@@ -40,7 +40,7 @@ public record ClusterBackup(Path directory) {
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STATE_FILE_NAME = "control-state.bin";
     private static final String OWNER_ID = "backup";
-    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
 
     private static final class ExportLostException extends RuntimeException {
         private static final long serialVersionUID = 1L;
@@ -81,12 +81,15 @@ public record ClusterBackup(Path directory) {
         if (Files.exists(directory)) {
             throw new InvalidInputException("output directory " + directory + " already exists");
         }
+        long deadlineNanos = 0;
         for (int attempt = 1; ; attempt++) {
             try {
                 return copyCluster(cluster);
             } catch (ExportLostException exception) {
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-                if (attempt == MAX_ATTEMPT_COUNT) {
+                if (attempt == 1) {
+                    deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+                } else if (System.nanoTime() - deadlineNanos > 0) {
                     throw new ClusterException(
                             "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
                 }
