@@ -54,6 +54,8 @@ a wrong answer, but these three runs did not reach the replay and the audit.
 | The control shard stayed leaderless after `all_disks_full` (seed 102, after 79 faults) | A write failed during an election. The handler waited in the library's `getLastLogId` for a log manager that had stopped, the replica's restart waited for the handler, and its peers waited for its rejoin report | `RaftEndpoint.close` interrupts a handler after one election timeout |
 | A backup hung until the 5 minute client timeout (seed 103, after 35 faults). Seed 105 hung in the same read, after 43 | A source node restarted and forgot its export. That was reported as `UNAVAILABLE`, which the client retries | The node reports a lost export in its response, and the backup starts again |
 
+With both fixes, seeds 106 to 108 each ran 18 faults of `backup_without_leader`, `all_disks_full` and `torn_log`. Two passed.
+In seed 107 repeated restarts used up the backup's three attempts; with a five minute limit instead, that seed passes.
 Neither fix has a deterministic test. The library's timer threads also call `getLastLogId`, and nothing interrupts those.
 
 The test suite found two more: the bundle's `-Xms` exceeded the `-Xmx` of `demo` and `fault-check`, so no node started; and
