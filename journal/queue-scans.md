@@ -23,6 +23,18 @@ Its cost is that a feeder with hundreds of queued orders reports further demand 
 Huge pages stay off on nodes because of their first-touch pauses ([node process](node-process.md)). Their gain shows that a
 command waits for memory, not for arithmetic: finding the device is 31% of it.
 
+## On a cluster
+
+`bench --tls --devices 300000` on three pinned cores of an idle machine, old and new alternately, 10 s after 12 s of warm-up.
+No run had a violation.
+
+| Offered | Commit | p99, ms | Server CPU, s of 30 | Firm energy |
+|---|---|---|---|---|
+| 20,000/s | `baseline` | 213, 183, 187 | 28.2 to 29.8 | 21.1% |
+| 20,000/s | `d3c919a`, all changes since | 43, 42, 41 | 14.9 to 16.0 | 49.5% |
+| 60,000/s | `5b5e627`, all but the throttle | 2,408, 236, 281 | 27.6 to 29.9 | 50.2% |
+| 60,000/s | `977840f`, with the throttle | 53, 53, 55 | 19.8 to 21.4 | 50.3% |
+
 ## Wrong guess
 
 Flat tables were expected to give about 1 µs per command, as in the roofline study. That study had one array. A command

@@ -138,7 +138,7 @@ class BenchChecksTest {
     void detectsACancelThatReleasesNothing() {
         runWithOverride("getChangeCount", event -> event.getType() == EventType.CANCELLED ? 0 : event.getChangeCount());
 
-        assertViolation("keeps cancelled energy");
+        assertViolation("keeps cancelled power");
     }
 
     @Test
