@@ -181,6 +181,14 @@ public final class Boundary {
         link.closeSlot();
     }
 
+    public int prefetch() {
+        return link.prefetch() + capacity.prefetch() + (int) horizon.getTradingSecond();
+    }
+
+    public int prefetchRow(int row) {
+        return link.getIncoming(row, Signal.TARGET) + link.getOutgoing(row, Summary.RELEASED) + capacity.getWatts(row);
+    }
+
     public void transfer(Codec codec) {
         capacity.transfer(codec);
         link.transfer(codec);

@@ -209,6 +209,10 @@ public final class Capacity {
         watts.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
+    int prefetch() {
+        return watts.prefetch() + dailyWh.length;
+    }
+
     public void transfer(Codec codec) {
         limits.transfer(codec);
         watts.transfer(codec);

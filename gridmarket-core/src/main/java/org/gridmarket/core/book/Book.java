@@ -6,6 +6,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.fairness.ShortageMemory;
 import org.gridmarket.core.fairness.ShortfallHistory;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
@@ -89,6 +90,18 @@ final class Book {
     /** Makes the next pass over the queue consider the order's whole window. */
     void markWindowImproved(int order) {
         offers.markImproved(getFirstSlot(order), getEndSlot(order));
+    }
+
+    /** Starts all the cache misses of a trade in {@code slot} together. */
+    void prefetchSlot(int slot) {
+        int row = Horizon.toRow(slot, Direction.IMPORT);
+        workspace.prefetchedSum += boundary.prefetchRow(row)
+                + boundary.prefetchRow(row + 1)
+                + maker.prefetchRow(row)
+                + ledger.prefetchSlot(slot)
+                + quotes.prefetchRow(row)
+                + positions.getWatts(row)
+                + positions.getWatts(row + 1);
     }
 
     void transfer(Codec codec) {

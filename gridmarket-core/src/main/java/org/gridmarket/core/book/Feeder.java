@@ -53,6 +53,10 @@ public final class Feeder implements Allocator {
         queries = new BookQueries(book, pathIds);
     }
 
+    Book getBook() {
+        return book;
+    }
+
     public DeviceTable getDevices() {
         return book.devices;
     }

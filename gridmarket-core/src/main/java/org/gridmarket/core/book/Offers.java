@@ -163,6 +163,14 @@ final class Offers {
         crossingSlots.clear();
     }
 
+    int prefetch(int endSlot) {
+        int sum = improvedRows.size() + crossingSlots.size();
+        for (int row = 0; row < endSlot * Horizon.ROWS_PER_SLOT; row += 4) {
+            sum += getCost(row);
+        }
+        return sum;
+    }
+
     void transfer(Codec codec) {
         rows.transfer(codec);
         codec.transferBits(improvedRows);

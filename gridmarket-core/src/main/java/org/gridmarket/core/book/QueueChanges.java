@@ -60,6 +60,10 @@ final class QueueChanges {
         queuedSlots.set(slot, queued);
     }
 
+    int prefetch() {
+        return changedSlots.size();
+    }
+
     void transfer(Codec codec) {
         codec.transferBits(changedSlots);
         codec.transferBits(queuedSlots);

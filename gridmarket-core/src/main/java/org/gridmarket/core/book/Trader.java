@@ -134,6 +134,7 @@ final class Trader {
     }
 
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
+        book.prefetchSlot(slot);
         Direction direction = orders.getDirection(order);
         int watts = newWatts - schedule.getWatts(fill);
         int energyWh = (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);

@@ -19,6 +19,9 @@ public final class Workspace {
     final Curve curve = new Curve();
     final RankedOrders rankedOrders = new RankedOrders();
 
+    /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
+    int prefetchedSum;
+
     public Workspace(ShardClock clock, BookOutput output) {
         this.output = output;
         event = new EventBuffer(clock);

@@ -75,6 +75,10 @@ public final class ShortageMemory {
         }
     }
 
+    public int prefetch() {
+        return slots.get(toDayRow(0), OUTCOME);
+    }
+
     public void transfer(Codec codec) {
         slots.transfer(codec);
         observedRowCount = codec.transfer(observedRowCount);

@@ -65,6 +65,10 @@ public final class ShortfallHistory {
         }
     }
 
+    public int prefetchHome(int home) {
+        return homes.get(home, 0);
+    }
+
     public void transfer(Codec codec) {
         homes.transfer(codec);
         groupDemandWh = codec.transfer(groupDemandWh);

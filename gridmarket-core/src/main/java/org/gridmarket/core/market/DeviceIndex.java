@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,23 @@ final class DeviceIndex {
         return location != ABSENT && getFeeder(location).getDevices().hasId(getRow(location), deviceId)
                 ? location
                 : ABSENT;
+    }
+
+    /** Adds the likely device of each command to {@code prefetcher}. The loops are short, so their cache misses overlap. */
+    void locateAll(List<Command> commands, CommandPrefetcher prefetcher) {
+        long[] hashes = new long[commands.size()];
+        int[] locations = new int[hashes.length];
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = Hashing.hashText(commands.get(index).deviceId());
+        }
+        for (int index = 0; index < hashes.length; index++) {
+            locations[index] = locationsByHash.get(hashes[index]);
+        }
+        for (int location : locations) {
+            if (location != ABSENT) {
+                prefetcher.add(getFeeder(location), getRow(location));
+            }
+        }
     }
 
     boolean containsHash(long hash) {

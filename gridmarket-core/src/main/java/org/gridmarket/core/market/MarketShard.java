@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
@@ -27,7 +28,10 @@ public final class MarketShard {
     public static final int TICK_MILLIS = ShardClock.TICK_MILLIS;
     public static final int MAX_QUOTE_AGE_MILLIS = ShardClock.MAX_QUOTE_AGE_MILLIS;
 
+    public static final int PREFETCH_WINDOW_SIZE = CommandPrefetcher.WINDOW_SIZE;
+
     private final ShardContext context;
+    private final CommandPrefetcher prefetcher;
     private final MarketRegistry markets = new MarketRegistry();
     private final DeviceIndex deviceIndex = markets.getDeviceIndex();
     private final OperationHandler operationHandler;
@@ -36,6 +40,7 @@ public final class MarketShard {
 
     public MarketShard(ShardOutput output) {
         context = new ShardContext(output);
+        prefetcher = new CommandPrefetcher(context.workspace);
         operationHandler = new OperationHandler(context, markets);
         queries = new ShardQueries(context, markets);
     }
@@ -104,6 +109,15 @@ public final class MarketShard {
             idleUntilMillis = Math.min(idleUntilMillis, parentsFirst[index].getIdleUntilMillis());
         }
         return Math.max(idleUntilMillis, context.clock.getMarketMillis());
+    }
+
+    /**
+     * Makes {@link #execute} faster for up to {@link #PREFETCH_WINDOW_SIZE} commands that follow at once. It changes
+     * nothing, and calling it is optional.
+     */
+    public void prefetch(List<Command> commands) {
+        deviceIndex.locateAll(commands, prefetcher);
+        prefetcher.prefetchWindow();
     }
 
     public CommandOutcome execute(Command command) {

@@ -126,6 +126,14 @@ public final class DeviceTable {
         devices.setLong(device, LAST_POSITION, position);
     }
 
+    public int prefetchRow(int device) {
+        return devices.prefetchRow(device) + deviceIds.prefetch();
+    }
+
+    public int prefetchId(int device) {
+        return deviceIds.prefetchRow(device);
+    }
+
     public void transfer(Codec codec) {
         devices.transfer(codec);
         deviceIds.transfer(codec);

@@ -331,6 +331,18 @@ public final class OrderTable {
         schedule.store(schedules, order);
     }
 
+    public int prefetch() {
+        return orders.prefetch() + ids.prefetch() + schedules.prefetch() + firstOrderByHome.prefetch();
+    }
+
+    public int prefetchRow(int order) {
+        return orders.prefetchRow(order);
+    }
+
+    public int prefetchIdAndSchedule(int order) {
+        return ids.prefetchRow(order) + schedules.prefetchRow(order);
+    }
+
     public void transfer(Codec codec) {
         orders.transfer(codec);
         ids.transfer(codec);

@@ -194,6 +194,10 @@ public final class MarketMaker {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
+    public int prefetchRow(int row) {
+        return rows.get(row, NET_WH);
+    }
+
     public void transfer(Codec codec) {
         rows.transfer(codec);
     }

@@ -139,6 +139,10 @@ public final class Ledger {
         }
     }
 
+    public int prefetchSlot(int slot) {
+        return openSlots.prefetchRow(slot) + totals.length;
+    }
+
     public void transfer(Codec codec) {
         openSlots.transfer(codec);
         codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);

@@ -11,6 +11,8 @@ import java.util.Arrays;
 public final class ArrayColumn {
     public static final int MAX_LENGTH = 0x7FFF;
 
+    private static final int PREFETCH_LENGTH = 12;
+
     private final Table table;
     private final int column;
     private int[] arena = new int[1];
@@ -73,6 +75,16 @@ public final class ArrayColumn {
                 usedLength += length + 1;
             }
         }
+    }
+
+    public int prefetch() {
+        return arena.length;
+    }
+
+    /** Loads the value's first cache line and the next, without waiting for its length. */
+    public int prefetchRow(int row) {
+        int address = table.get(row, column);
+        return arena[address] + arena[Math.min(address + PREFETCH_LENGTH, arena.length - 1)];
     }
 
     /** Transfers the arena as it is, size included, so that a restored replica compacts at the same points. */

@@ -86,6 +86,15 @@ public final class Table {
         System.arraycopy(source, offset, cells, row * columnCount, columnCount);
     }
 
+    /** Loads the array's header into the cache. As with every prefetch method, the result only keeps the load alive. */
+    public int prefetch() {
+        return cells.length;
+    }
+
+    public int prefetchRow(int row) {
+        return get(row, 0) + get(row, columnCount - 1);
+    }
+
     public void transfer(Codec codec) {
         rowCount = codec.transfer(rowCount);
         if (codec.isReading()) {

@@ -46,6 +46,14 @@ public final class TextColumn {
         return (byte) (words.getElement(row, index >> 2) >> ((index & 3) * Byte.SIZE));
     }
 
+    public int prefetch() {
+        return words.prefetch();
+    }
+
+    public int prefetchRow(int row) {
+        return words.getLength(row);
+    }
+
     public void transfer(Codec codec) {
         words.transfer(codec);
     }

@@ -12,6 +12,7 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.server.handoff.ShardHandoff;
 import org.gridmarket.server.history.RecordBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes, authorizes and executes the commands of a batch. This is the only place where a server decodes them. */
 final class BatchExecutor {
@@ -20,6 +21,7 @@ final class BatchExecutor {
     private final InputGuard guard;
     private final RecordBuffer records;
     private final ShardObserver observer;
+    private final List<Command> window = new ArrayList<>();
     private final List<UndecidedCommand> rejections = new ArrayList<>();
     private final List<BatchOutcome.Repeat> repeats = new ArrayList<>();
 
@@ -38,20 +40,14 @@ final class BatchExecutor {
         long startPosition = records.getEndPosition();
         DeviceScope scope = new DeviceScope(batch.getDeviceIdPrefixesList());
         CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
-        for (int index = 0; index < reader.getCount(); index++) {
-            Command command;
-            try {
-                command = reader.readNext();
-            } catch (InvalidInputException exception) {
-                reject(index, UndecidedCommand.newBuilder().setMalformed(String.valueOf(exception.getMessage())));
-                continue;
+        for (int index = 0; index < reader.getCount(); ) {
+            InvalidInputException failure = readWindow(reader, reader.getCount() - index);
+            markets.prefetch(window);
+            for (Command command : window) {
+                admitCommand(index++, command, scope);
             }
-            if (!scope.contains(command.deviceId())) {
-                reject(index, UndecidedCommand.newBuilder().setForbidden(true));
-            } else if (guard.admitNext(command, BatchExecutor::computeFingerprint)) {
-                executeCommand(index, command);
-            } else {
-                reject(index, UndecidedCommand.newBuilder().setMalformed(InputGuard.QUARANTINE_MESSAGE));
+            if (failure != null) {
+                reject(index++, UndecidedCommand.newBuilder().setMalformed(String.valueOf(failure.getMessage())));
             }
         }
         return new BatchOutcome(
@@ -60,6 +56,29 @@ final class BatchExecutor {
                 records.getEndPosition(),
                 List.copyOf(rejections),
                 List.copyOf(repeats));
+    }
+
+    /** Refills the window, and returns the error of a malformed command that ends it early. */
+    private @Nullable InvalidInputException readWindow(CommandBatchReader reader, int remainingCount) {
+        window.clear();
+        try {
+            while (window.size() < Math.min(remainingCount, MarketShard.PREFETCH_WINDOW_SIZE)) {
+                window.add(reader.readNext());
+            }
+            return null;
+        } catch (InvalidInputException exception) {
+            return exception;
+        }
+    }
+
+    private void admitCommand(int index, Command command, DeviceScope scope) {
+        if (!scope.contains(command.deviceId())) {
+            reject(index, UndecidedCommand.newBuilder().setForbidden(true));
+        } else if (guard.admitNext(command, BatchExecutor::computeFingerprint)) {
+            executeCommand(index, command);
+        } else {
+            reject(index, UndecidedCommand.newBuilder().setMalformed(InputGuard.QUARANTINE_MESSAGE));
+        }
     }
 
     private void executeCommand(int index, Command command) {

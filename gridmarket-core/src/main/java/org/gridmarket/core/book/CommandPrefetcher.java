@@ -1,0 +1,104 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Side;
+
+/**
+ * Loads the state that a window of commands will read into the processor's cache, and changes nothing.
+ *
+ * <p>A command follows dozens of references, and each cache miss takes ten times as long alone as beside others. Every
+ * pass here takes one step along those references for all commands, so that their misses overlap. See
+ * journal/command-cost.md.
+ */
+public final class CommandPrefetcher {
+    /** Enough commands to overlap, and few enough for their state to stay in the cache. */
+    public static final int WINDOW_SIZE = 32;
+
+    private final Workspace workspace;
+    private final Book[] books = new Book[WINDOW_SIZE];
+    private final int[] devices = new int[WINDOW_SIZE];
+    private final int[] orders = new int[WINDOW_SIZE];
+    private int size;
+
+    public CommandPrefetcher(Workspace workspace) {
+        this.workspace = workspace;
+    }
+
+    public void add(Feeder feeder, int device) {
+        books[size] = feeder.getBook();
+        devices[size++] = device;
+    }
+
+    /** Loads the state of the added devices, and empties the window. */
+    public void prefetchWindow() {
+        workspace.prefetchedSum += prefetchDevices() + prefetchFeeders() + prefetchHomes() + prefetchOffers();
+        while (size > 0) {
+            workspace.prefetchedSum += prefetchOrderRows() + followOrders();
+        }
+    }
+
+    private int prefetchDevices() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            sum += books[index].devices.prefetchRow(devices[index]) + books[index].orders.prefetch();
+        }
+        return sum;
+    }
+
+    private int prefetchFeeders() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            Book book = books[index];
+            sum += book.boundary.prefetch() + book.changedRows.size() + book.queueChanges[0].prefetch();
+        }
+        return sum;
+    }
+
+    private int prefetchOffers() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            Book book = books[index];
+            sum += book.offers.prefetch(Math.min(28, book.horizon.getSlotCount())) + book.shortages.prefetch();
+        }
+        return sum;
+    }
+
+    private int prefetchHomes() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            Book book = books[index];
+            int home = book.devices.getHome(devices[index]);
+            orders[index] = book.orders.getFirstOfHome(home);
+            sum += book.devices.prefetchId(devices[index]) + book.history.prefetchHome(home);
+        }
+        return sum;
+    }
+
+    /** Loads each home's current order, and drops the homes that have no more. */
+    private int prefetchOrderRows() {
+        int sum = 0;
+        int keptCount = 0;
+        for (int index = 0; index < size; index++) {
+            if (orders[index] != OrderTable.NONE) {
+                sum += books[index].orders.prefetchRow(orders[index]);
+                books[keptCount] = books[index];
+                devices[keptCount] = devices[index];
+                orders[keptCount++] = orders[index];
+            }
+        }
+        size = keptCount;
+        return sum;
+    }
+
+    private int followOrders() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            OrderTable table = books[index].orders;
+            if (table.getDevice(orders[index]) == devices[index] || table.getSide(orders[index]) == Side.SELL) {
+                sum += table.prefetchIdAndSchedule(orders[index]);
+            }
+            orders[index] = table.getNextOfHome(orders[index]);
+        }
+        return sum;
+    }
+}
