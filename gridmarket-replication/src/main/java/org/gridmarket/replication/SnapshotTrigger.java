@@ -1,15 +1,25 @@
 package org.gridmarket.replication;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
-/** Decides when enough entries were applied for a snapshot. Used on the apply thread only. */
+/** Decides when enough entries were applied for a snapshot. Used on the apply thread, except where stated. */
 final class SnapshotTrigger {
     /** Varies each threshold, so that the replicas of a group do not all write snapshots at the same moment. */
     private static final double JITTER = 0.25;
 
+    /** A restart applies the entries after the snapshot again, and their size and count do not tell how long that takes. */
+    private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Bounds the cost of a large state's snapshots, at the price of a longer replay. */
+    private static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
+
     private final ReplicationOptions options;
-    private long remainingBytes;
-    private long remainingEntryCount;
+    private double jitterFactor;
+    private long byteCount;
+    private long entryCount;
+    private long applyNanos;
+    private volatile long snapshotNanos;
 
     SnapshotTrigger(ReplicationOptions options) {
         this.options = options;
@@ -17,17 +27,26 @@ final class SnapshotTrigger {
     }
 
     void resetThresholds() {
-        double factor = ThreadLocalRandom.current().nextDouble(1 - JITTER, 1 + JITTER);
-        remainingBytes = (long) (factor * options.snapshotLogBytes());
-        remainingEntryCount = (long) (factor * options.snapshotEntryCount());
+        jitterFactor = ThreadLocalRandom.current().nextDouble(1 - JITTER, 1 + JITTER);
+        byteCount = 0;
+        entryCount = 0;
+        applyNanos = 0;
     }
 
-    void recordEntry(int sizeBytes) {
-        remainingBytes -= sizeBytes;
-        remainingEntryCount--;
+    void recordEntry(int sizeBytes, long elapsedNanos) {
+        byteCount += sizeBytes;
+        entryCount++;
+        applyNanos += elapsedNanos;
+    }
+
+    /** Records how long a snapshot took to write or to load. Any thread may call it. */
+    void recordSnapshot(long elapsedNanos) {
+        snapshotNanos = elapsedNanos;
     }
 
     boolean isDue() {
-        return remainingBytes <= 0 || remainingEntryCount <= 0;
+        return byteCount >= jitterFactor * options.snapshotLogBytes()
+                || entryCount >= jitterFactor * options.snapshotEntryCount()
+                || applyNanos >= jitterFactor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
     }
 }

@@ -24,9 +24,12 @@ import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.RetentionPolicy;
 import org.gridmarket.replication.storage.SnapshotBuilder;
 import org.gridmarket.replication.storage.StoredSnapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
 final class StateMachineDriver<C> extends StateMachineAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ReplicaContext context;
@@ -79,8 +82,10 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private void applyEntry(Iterator entry) throws IOException {
         context.requireRunning();
         ByteBuffer data = entry.getData().slice();
-        snapshotTrigger.recordEntry(data.remaining());
+        int sizeBytes = data.remaining();
+        long startNanos = System.nanoTime();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
+        snapshotTrigger.recordEntry(sizeBytes, System.nanoTime() - startNanos);
         appliedIndex = entry.getIndex();
     }
 
@@ -102,11 +107,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
+            long startNanos = System.nanoTime();
             boolean saved = context.runOrFail(() -> {
                 task.writeTo(new BuilderSink(builder));
                 waitUntilDurable(position);
                 builder.commitSnapshot();
             });
+            snapshotTrigger.recordSnapshot(System.nanoTime() - startNanos);
             done.run(saved ? Status.OK() : createStoppedStatus());
         });
     }
@@ -126,7 +133,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         snapshotTrigger.resetThresholds();
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> {
+            long startNanos = System.nanoTime();
             stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
+            snapshotTrigger.recordSnapshot(System.nanoTime() - startNanos);
             appliedIndex = snapshot.getPosition().index();
         });
     }
@@ -137,6 +146,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         if (!context.termination().isDone()) {
             context.runOrFail(() -> stateMachine.onLeaderStart(term));
             leading = true;
+            LOG.info("Leading group {} in term {}, after applying index {}", context.groupId(), term, appliedIndex);
         }
     }
 

@@ -1,0 +1,33 @@
+package org.gridmarket.replication;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SnapshotTriggerTest {
+    private final SnapshotTrigger trigger = new SnapshotTrigger(ReplicationOptions.DEFAULTS);
+
+    @Test
+    void slowEntriesTriggerASnapshotWhateverTheirSize() {
+        trigger.recordEntry(1, SECONDS.toNanos(3));
+        assertThat(trigger.isDue()).isFalse();
+
+        trigger.recordEntry(1, SECONDS.toNanos(4));
+        assertThat(trigger.isDue()).isTrue();
+
+        trigger.resetThresholds();
+        assertThat(trigger.isDue()).isFalse();
+    }
+
+    @Test
+    void slowSnapshotsAreTakenLessOften() {
+        trigger.recordSnapshot(SECONDS.toNanos(2));
+
+        trigger.recordEntry(1, SECONDS.toNanos(14));
+        assertThat(trigger.isDue()).isFalse();
+
+        trigger.recordEntry(1, SECONDS.toNanos(11));
+        assertThat(trigger.isDue()).isTrue();
+    }
+}
