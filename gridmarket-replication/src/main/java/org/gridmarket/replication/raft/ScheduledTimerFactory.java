@@ -14,14 +14,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Runs the timers of all groups on four threads that sleep until a deadline. The library's default is four timer wheels
- * per group, each of which wakes every millisecond. The library loads this class as a service.
+ * Runs the library's timers on threads that sleep until a deadline. Its default is four timer wheels per group, each of which
+ * wakes every millisecond. The library loads this class as a service.
+ *
+ * <p>Groups share no timer thread, because a task can block. After a failed write, one that asks for the last log entry gets
+ * no answer, and ends only when {@link Timer#stop} interrupts it.
  */
 @SPI(name = "gridmarket", priority = 1)
-public final class SharedTimerFactory extends DefaultRaftTimerFactory {
-    private static final int ELECTION_CHECKS_PER_TIMEOUT = 5;
+public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
+    private static final int ELECTION_CHECKS_PER_TIMEOUT = 10;
     private static final int MIN_VOTE_TIMEOUT_DIVISOR = 5;
-    private static final Timer TIMER = new DefaultTimer(2, "raft-timer-");
     private static final Scheduler SCHEDULER = new TimerManager(2, "raft-heartbeat-") {
         @Override
         public void shutdown() {}
@@ -33,19 +35,20 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
      */
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
-        return new SharedTimer(delay -> delay / ELECTION_CHECKS_PER_TIMEOUT);
+        return new AdjustedTimer(createTimer(name), delay -> delay / ELECTION_CHECKS_PER_TIMEOUT);
     }
 
     /** A wide range retries a split vote early, and still gives some elections enough time for slow disks. */
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
-        return new SharedTimer(
+        return new AdjustedTimer(
+                createTimer(name),
                 delay -> ThreadLocalRandom.current().nextLong(delay / MIN_VOTE_TIMEOUT_DIVISOR, delay + 1));
     }
 
     @Override
     public Timer createTimer(String name) {
-        return new SharedTimer(delay -> delay);
+        return new DefaultTimer(1, name);
     }
 
     @Override
@@ -53,15 +56,15 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
         return SCHEDULER;
     }
 
-    private record SharedTimer(LongUnaryOperator adjustDelay) implements Timer {
+    private record AdjustedTimer(Timer timer, LongUnaryOperator adjustDelay) implements Timer {
         @Override
         public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
-            return TIMER.newTimeout(task, adjustDelay.applyAsLong(delay), unit);
+            return timer.newTimeout(task, adjustDelay.applyAsLong(delay), unit);
         }
 
         @Override
         public Set<Timeout> stop() {
-            return Set.of();
+            return timer.stop();
         }
     }
 }
