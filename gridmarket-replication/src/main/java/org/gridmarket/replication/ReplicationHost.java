@@ -79,6 +79,9 @@ public final class ReplicationHost implements AutoCloseable {
     }
 
     private CompletableFuture<ByteString> handleRaftRequest(String senderId, ByteString payload) throws IOException {
+        if (payload.equals(RaftMessages.PING)) {
+            return CompletableFuture.completedFuture(payload);
+        }
         Message request = RaftMessages.decode(payload);
         return getReplica(RaftMessages.getGroupId(request)).requireNode().handleRaftRequest(senderId, request);
     }

@@ -35,13 +35,16 @@ final class PreVoteArbiter {
         return true;
     }
 
-    /** Returns whether a rival that could win may have this replica's pre-vote. Of two that campaign, the lower id proceeds. */
-    synchronized boolean tryDefer(String rivalId, long term, long nowNanos) {
+    /**
+     * Returns whether a rival that could win may have this replica's pre-vote. Of two that campaign, the one with the more
+     * complete log proceeds, and with equal logs the lower id.
+     */
+    synchronized boolean tryDefer(String rivalId, long term, boolean isRivalAhead, long nowNanos) {
         Long previousTerm = arbitratedTermsByRivalId.put(rivalId, term);
         if (previousTerm != null && previousTerm == term) {
             return true;
         }
-        if (nowNanos - campaignEndNanos < 0 && nodeId.compareTo(rivalId) < 0) {
+        if (!isRivalAhead && nowNanos - campaignEndNanos < 0 && nodeId.compareTo(rivalId) < 0) {
             return false;
         }
         deferralEndNanos = nowNanos + windowNanos;

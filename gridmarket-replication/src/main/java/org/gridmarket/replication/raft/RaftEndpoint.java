@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.ByteString;
@@ -47,12 +48,14 @@ public final class RaftEndpoint {
     private final NodeImpl node;
     private final RejoinGate gate;
     private final PreVoteArbiter arbiter;
-    private final Map<String, Long> responseNanosByPeerId = new ConcurrentHashMap<>();
+    private final Map<String, PeerLink> linksByPeerId = new ConcurrentHashMap<>();
     private final Semaphore requestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
     /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
     private final ExecutorService executor;
 
     private volatile @Nullable LeaderContact leaderContact;
+    /** The term of a candidate that this replica refused, until it hears from a leader or grants a vote. Otherwise 0. */
+    private volatile long refusedTerm;
 
     public RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
         this.context = context;
@@ -74,8 +77,17 @@ public final class RaftEndpoint {
 
     /** Returns whether {@code peerId} has answered a request within the election timeout. Takes no lock. */
     public boolean isResponding(String peerId) {
-        Long responseNanos = responseNanosByPeerId.get(peerId);
-        return responseNanos != null && isRecent(responseNanos);
+        PeerLink link = linksByPeerId.get(peerId);
+        return link != null && link.isResponding();
+    }
+
+    /** Returns whether the present term began with a candidate that this replica refused, and has no known leader. */
+    boolean hasRefusedLatestCandidate() {
+        return refusedTerm != 0 && refusedTerm == getTerm();
+    }
+
+    private long getTerm() {
+        return context.storage().vote().getState().getTerm();
     }
 
     private boolean isRecent(long nanos) {
@@ -83,16 +95,15 @@ public final class RaftEndpoint {
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
-        CompletableFuture<ByteString> response = isDiskStalled()
-                        || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
-                ? CompletableFuture.failedFuture(
-                        new IOException("the replica has a stalled disk, is catching up, or defers to a rival"))
-                : context.transport().sendRequest(peerId, ChannelType.RAFT, RaftMessages.encode(request), timeout);
+        CompletableFuture<ByteString> response =
+                isDiskStalled() || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
+                        ? CompletableFuture.failedFuture(
+                                new IOException("the replica has a stalled disk, is catching up, or defers to a rival"))
+                        : linksByPeerId
+                                .computeIfAbsent(peerId, this::createLink)
+                                .sendRequest(RaftMessages.encode(request), timeout);
         response.whenCompleteAsync(
                 (payload, error) -> {
-                    if (error == null) {
-                        responseNanosByPeerId.put(peerId, System.nanoTime());
-                    }
                     try {
                         callback.complete(error == null ? RaftMessages.decode(payload) : null, error);
                     } catch (IOException e) {
@@ -100,6 +111,13 @@ public final class RaftEndpoint {
                     }
                 },
                 executor);
+    }
+
+    private PeerLink createLink(String peerId) {
+        return new PeerLink(
+                (payload, timeout) -> context.transport().sendRequest(peerId, ChannelType.RAFT, payload, timeout),
+                context.electionTimeout(),
+                System::nanoTime);
     }
 
     /** A leader on a stalled disk stops sending, or its heartbeats would keep it in office even if it can apply nothing. */
@@ -162,14 +180,26 @@ public final class RaftEndpoint {
         boolean hasLeader = getLeaderId() != null;
         requireGate(gate.allowsVote(candidatePosition, hasLeader));
         if (!vote.getPreVote()) {
-            return node.handleRequestVoteRequest(vote);
+            return castVote(vote);
         }
-        boolean couldWin =
-                !hasLeader && candidatePosition.isAtLeast(context.storage().getLastPosition());
-        if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), System.nanoTime())) {
+        int logOrder = candidatePosition.compareTo(context.storage().getLastPosition());
+        boolean couldWin = !hasLeader && logOrder >= 0;
+        if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), logOrder > 0, System.nanoTime())) {
             throw new IOException("the replica is campaigning itself, and has the lower node id");
         }
         return node.handlePreVoteRequest(vote);
+    }
+
+    private Message castVote(RequestVoteRequest vote) {
+        boolean startsTerm = vote.getTerm() > getTerm();
+        Message response = node.handleRequestVoteRequest(vote);
+        if (response instanceof RequestVoteResponse result && result.getGranted()) {
+            refusedTerm = 0;
+        } else if (startsTerm) {
+            refusedTerm = vote.getTerm();
+            leaderContact = null;
+        }
+        return response;
     }
 
     private static void requireGate(boolean isAllowed) throws IOException {
@@ -179,7 +209,7 @@ public final class RaftEndpoint {
     }
 
     private void recordLeaderContact(String senderId, long term) throws IOException {
-        long currentTerm = context.storage().vote().getState().getTerm();
+        long currentTerm = getTerm();
         if (RecoveryEpochs.isInLaterEpoch(term, currentTerm)) {
             // The restart probes the peers again, and quarantines the log from before the recovery.
             context.termination().complete(new IOException("node " + senderId + " leads after a forced recovery"));
@@ -187,6 +217,7 @@ public final class RaftEndpoint {
         }
         if (term >= currentTerm) {
             leaderContact = new LeaderContact(senderId, System.nanoTime());
+            refusedTerm = 0;
         }
     }
 
@@ -207,7 +238,7 @@ public final class RaftEndpoint {
     public void close() throws InterruptedException {
         executor.shutdown();
         if (!executor.awaitTermination(context.electionTimeout().toNanos(), TimeUnit.NANOSECONDS)) {
-            // A handler that asked the library's log manager for the last entry during its shutdown gets no answer.
+            // After a failed write, the library's log manager never answers a handler that asks for the last entry.
             List<Runnable> queuedHandlers = executor.shutdownNow();
             executor.awaitTermination(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
             queuedHandlers.forEach(Runnable::run);

@@ -19,6 +19,9 @@ import java.util.List;
 
 /** Encodes the library's protobuf messages as a type byte and the message. No other class is ever deserialized. */
 public final class RaftMessages {
+    /** A request that the receiving node echoes without involving a replica. */
+    public static final ByteString PING = ByteString.EMPTY;
+
     private static final int GROUP_ID_FIELD_NUMBER = 1;
 
     /** The list index is the wire code. */

@@ -3,6 +3,7 @@ package org.gridmarket.replication.raft;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import java.time.Duration;
 
 /** The library's options, sized for a few groups on one core. */
@@ -14,7 +15,7 @@ public final class RaftSettings {
     public static final int MAX_PENDING_ENTRIES = 1024;
     public static final long MAX_PENDING_BYTES = 64 << 20;
 
-    private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+    static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
     private static final int ELECTION_JITTER_DIVISOR = 2;
     // These two bound the bytes that a heartbeat queues behind while a follower catches up.
     private static final int MAX_APPEND_REQUEST_BYTES = 256 << 10;
@@ -27,7 +28,7 @@ public final class RaftSettings {
     public static NodeOptions createNodeOptions(
             ReplicaContext context, RaftEndpoint endpoint, StateMachineAdapter driver) {
         int electionTimeoutMillis = Math.toIntExact(context.electionTimeout().toMillis());
-        NodeOptions options = new TransportRpcFactory.EndpointOptions(endpoint);
+        NodeOptions options = new EndpointOptions(endpoint);
         options.setFsm(driver);
         options.setServiceFactory(new StorageFactory(context));
         options.setElectionTimeoutMs(electionTimeoutMillis);
@@ -44,6 +45,7 @@ public final class RaftSettings {
         RaftOptions options = new RaftOptions();
         options.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
         options.setMaxElectionDelayMs(Math.max(1, electionTimeoutMillis / ELECTION_JITTER_DIVISOR));
+        options.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
         options.setMaxBodySize(MAX_APPEND_REQUEST_BYTES);
         options.setMaxReplicatorInflightMsgs(MAX_APPEND_REQUESTS_IN_FLIGHT);
         options.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);

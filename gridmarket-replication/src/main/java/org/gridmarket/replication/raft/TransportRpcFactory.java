@@ -3,7 +3,6 @@ package org.gridmarket.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
@@ -19,15 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Replaces the library's Bolt RPC layer. The library loads it as a service. */
 @SPI(name = "gridmarket", priority = 1)
 public final class TransportRpcFactory implements RaftRpcFactory {
-    /** The factory is global, so a node's endpoint reaches its RPC client inside the node's options. */
-    static final class EndpointOptions extends NodeOptions {
-        private final RaftEndpoint endpoint;
-
-        EndpointOptions(RaftEndpoint endpoint) {
-            this.endpoint = endpoint;
-        }
-    }
-
     @Override
     public void registerProtobufSerializer(String className, Object... arguments) {}
 
@@ -47,7 +37,7 @@ public final class TransportRpcFactory implements RaftRpcFactory {
 
         @Override
         public boolean init(RpcOptions options) {
-            localEndpoint = ((EndpointOptions) options).endpoint;
+            localEndpoint = ((EndpointOptions) options).getEndpoint();
             return true;
         }
 

@@ -160,10 +160,13 @@ public final class SegmentedLog implements Closeable {
             truncateSuffix(0);
             return;
         }
+        // The next append waits for this thread.
+        appendStartNanos = System.nanoTime();
         for (Segment segment : detachSegmentsBefore(firstIndexKept)) {
             segment.deleteFile();
         }
         DurableFiles.syncPath(directory);
+        appendStartNanos = null;
     }
 
     private synchronized List<Segment> detachSegmentsBefore(long index) {

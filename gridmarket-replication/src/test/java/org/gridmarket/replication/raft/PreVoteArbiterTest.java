@@ -14,14 +14,22 @@ class PreVoteArbiterTest {
         assertThat(a.tryCampaign(0)).isTrue();
         assertThat(b.tryCampaign(0)).isTrue();
 
-        assertThat(a.tryDefer("b", 2, 10)).isFalse();
-        assertThat(b.tryDefer("a", 2, 10)).isTrue();
+        assertThat(a.tryDefer("b", 2, false, 10)).isFalse();
+        assertThat(b.tryDefer("a", 2, false, 10)).isTrue();
+    }
+
+    @Test
+    void moreCompleteLogProceedsDespiteTheHigherId() {
+        assertThat(a.tryCampaign(0)).isTrue();
+
+        assertThat(a.tryDefer("b", 2, true, 10)).isTrue();
+        assertThat(a.tryCampaign(20)).isFalse();
     }
 
     @Test
     void rivalThatKeepsAskingDelaysTheCampaignOnce() {
-        assertThat(a.tryDefer("b", 2, 0)).isTrue();
-        assertThat(a.tryDefer("b", 2, 200)).isTrue();
+        assertThat(a.tryDefer("b", 2, false, 0)).isTrue();
+        assertThat(a.tryDefer("b", 2, false, 200)).isTrue();
 
         assertThat(a.tryCampaign(249)).isFalse();
         assertThat(a.tryCampaign(250)).isTrue();

@@ -1,0 +1,43 @@
+package org.gridmarket.replication.raft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+
+/**
+ * A node's options, with two timeouts that the library's setters cannot express. The RPC factory is global, so the node's
+ * endpoint also reaches its RPC client in here.
+ */
+final class EndpointOptions extends NodeOptions {
+    private static final int ELECTION_TIMEOUTS_BEFORE_STEP_DOWN = 2;
+
+    private final RaftEndpoint endpoint;
+
+    EndpointOptions(RaftEndpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    RaftEndpoint getEndpoint() {
+        return endpoint;
+    }
+
+    /**
+     * Returns how long a leader continues without responses from a majority. With the library's value, a leader that resumes
+     * from a pause sends one heartbeat and steps down, and its followers wait a second election timeout. No read relies on
+     * this lease: each one confirms the leadership with a majority.
+     */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+        return ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
+    }
+
+    /**
+     * The library reads this at every check of a follower's timer. It restarts that timer for any candidate of a later term,
+     * even one that it refuses, although such a candidate has deposed the leader and is unlikely to win.
+     */
+    @Override
+    public int getElectionTimeoutMs() {
+        int timeoutMillis = super.getElectionTimeoutMs();
+        return endpoint.hasRefusedLatestCandidate()
+                ? timeoutMillis / RaftSettings.HEARTBEATS_PER_ELECTION_TIMEOUT
+                : timeoutMillis;
+    }
+}
