@@ -26,7 +26,7 @@ public final class LoopbackPorts {
      * Returns the first of {@code portCount} consecutive free ports. They are not reserved, so processes that start
      * clusters concurrently should differ in the system property {@code gridmarket.portRangeIndex}.
      */
-    static int findFreeRange(int portCount) {
+    public static int findFreeRange(int portCount) {
         int minPort = MIN_BASE_PORT
                 + PORTS_PER_RANGE * Math.floorMod(Integer.getInteger("gridmarket.portRangeIndex", 0), RANGE_COUNT);
         return ThreadLocalRandom.current()

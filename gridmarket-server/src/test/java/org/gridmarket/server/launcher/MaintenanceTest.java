@@ -5,12 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
 import static org.gridmarket.server.shard.ShardCluster.awaitCondition;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClientException;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.config.Parameter;
@@ -18,6 +27,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.server.audit.Audit;
@@ -182,6 +192,35 @@ class MaintenanceTest {
     }
 
     @Test
+    void backupStartsAgainWheneverItsSourceLosesTheExport() throws Exception {
+        AtomicInteger remainingLossCount = new AtomicInteger(4);
+        try (LocalCluster cluster =
+                        InProcessCluster.start(directory.resolve("cluster"), 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            // A node that has closed an export responds as one that has restarted.
+            ClientInterceptor interceptor = createInterceptor(request -> {
+                if (request.hasReadExport() && remainingLossCount.getAndDecrement() > 0) {
+                    new ClusterMaintenance(client)
+                            .callNode(
+                                    request.getNodeId(),
+                                    NodeRequest.newBuilder()
+                                            .setCloseExportId(
+                                                    request.getReadExport().getExportId()))
+                            .join();
+                }
+            });
+            try (GridClient backupClient = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                    .withChannelCustomizer(channel -> channel.intercept(interceptor)))) {
+                assertThat(new ClusterBackup(directory.resolve("backup"))
+                                .writeBackup(new ClusterMaintenance(backupClient)))
+                        .isEqualTo(3);
+            }
+        }
+        assertThat(remainingLossCount).hasNegativeValue();
+        assertThat(directory.resolve("backup/control-state.bin")).exists();
+    }
+
+    @Test
     void concurrentEnrolmentsOfOneIdSucceedOnOneShardOnly() throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
@@ -204,6 +243,25 @@ class MaintenanceTest {
                         .anyMatch(result -> result.contains("is already enrolled on feeder"));
             }
         }
+    }
+
+    /** Returns an interceptor that passes each node request to {@code listener} before it is sent. */
+    private static ClientInterceptor createInterceptor(Consumer<NodeRequest> listener) {
+        return new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                    @Override
+                    public void sendMessage(Q message) {
+                        if (message instanceof NodeRequest request) {
+                            listener.accept(request);
+                        }
+                        super.sendMessage(message);
+                    }
+                };
+            }
+        };
     }
 
     /** Also waits for the fill, which shows that the market sells. */
