@@ -18,11 +18,11 @@ import org.slf4j.LoggerFactory;
  * A node's copy of the committed control state, in memory and on disk. Its version never decreases. Only {@link
  * #applyUpdate} blocks, so trading reads it whether or not the control shard is available.
  */
-public final class ControlCache {
+public final class ControlCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlCache.class);
     private static final int MAX_RECENT_CHANGES = 256;
 
-    private final Path file;
+    private final ControlStateWriter writer;
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private volatile Content content;
     private volatile boolean populated;
@@ -34,7 +34,7 @@ public final class ControlCache {
 
     /** Reads {@code file}. If it is missing or damaged, {@code initialState} only tells the node which peers to ask. */
     ControlCache(Path file, ControlState initialState) {
-        this.file = file;
+        writer = new ControlStateWriter(file);
         ControlState state = initialState;
         try {
             state = ControlStateFile.readState(file);
@@ -71,12 +71,7 @@ public final class ControlCache {
         if (populated && view.getVersion() == getView().getVersion()) {
             return;
         }
-        try {
-            ControlStateFile.writeState(file, view.getState());
-        } catch (IOException exception) {
-            // The node continues, because a revocation must take effect on a full disk too.
-            LOGGER.error("Cannot store version {} of the control state in {}", view.getVersion(), file, exception);
-        }
+        writer.writeState(view.getState());
         content = new Content(
                 view, List.copyOf(changes.subList(Math.max(0, changes.size() - MAX_RECENT_CHANGES), changes.size())));
         populated = true;
@@ -106,6 +101,11 @@ public final class ControlCache {
         return waiter.future()
                 .completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS)
                 .thenRun(() -> waiters.remove(waiter));
+    }
+
+    @Override
+    public void close() {
+        writer.close();
     }
 
     private void completeIfNewer(Waiter waiter) {

@@ -67,7 +67,10 @@ final class ControlFollower {
 
     private void pollSources(Duration wait) throws InterruptedException {
         for (String source : cache.getView().listPeerIds(nodeId)) {
-            if (applyResponse(peers.requestUpdate(source, wait))) {
+            // A paused or partitioned source looks like one without changes until the poll times out.
+            CompletableFuture<ControlUpdate> missedUpdate =
+                    peers.awaitMissedVersion().thenCompose(peerId -> peers.requestUpdate(peerId, Duration.ZERO));
+            if (applyResponse(peers.requestUpdate(source, wait).applyToEither(missedUpdate, update -> update))) {
                 return;
             }
         }

@@ -23,10 +23,14 @@ final class ControlPeers {
     /** Allows for the transfer of a whole state. */
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** How long after a version's announcement a node expects its long poll to deliver that version. */
+    private static final long MAX_POLL_LAG_MILLIS = 200;
+
     private final NodeTransport transport;
     private final ControlCache cache;
     private final Supplier<@Nullable ControlReplica> localReplica;
     private final Supplier<NodeStatus> localStatus;
+    private volatile CompletableFuture<String> announcerId = new CompletableFuture<>();
 
     ControlPeers(
             NodeTransport transport,
@@ -38,7 +42,7 @@ final class ControlPeers {
         this.localReplica = localReplica;
         this.localStatus = localStatus;
         transport.setRequestHandler(
-                ChannelType.CONTROL, (senderId, payload) -> handleRequest(PeerRequest.parseFrom(payload)));
+                ChannelType.CONTROL, (senderId, payload) -> handleRequest(senderId, PeerRequest.parseFrom(payload)));
     }
 
     /** Requests the changes that the cache lacks. A peer that has none responds after {@code wait}. */
@@ -46,6 +50,13 @@ final class ControlPeers {
         PeerRequest.Builder request =
                 startRequest(cache.getView().getVersion(), wait).setGetUpdate(true);
         return sendRequest(nodeId, request.build(), UPDATE_TIMEOUT.plus(wait), ControlUpdate.parser());
+    }
+
+    /** Completes with the next peer whose announced version does not arrive. Only the latest call's future completes. */
+    CompletableFuture<String> awaitMissedVersion() {
+        CompletableFuture<String> peerId = new CompletableFuture<>();
+        announcerId = peerId;
+        return peerId;
     }
 
     /** Fails unless {@code nodeId} leads the control shard. */
@@ -79,7 +90,7 @@ final class ControlPeers {
     private <T> CompletableFuture<T> sendRequest(
             String nodeId, PeerRequest request, Duration timeout, Parser<T> parser) {
         CompletableFuture<ByteString> response = nodeId.equals(transport.getNodeId())
-                ? handleRequest(request)
+                ? handleRequest(nodeId, request)
                 : transport.sendRequest(nodeId, ChannelType.CONTROL, request.toByteString(), timeout);
         return response.thenApply(payload -> {
             try {
@@ -90,11 +101,13 @@ final class ControlPeers {
         });
     }
 
-    private CompletableFuture<ByteString> handleRequest(PeerRequest request) {
+    private CompletableFuture<ByteString> handleRequest(String senderId, PeerRequest request) {
         return switch (request.getKindCase()) {
-            case GET_STATUS ->
-                awaitNewerVersion(request)
+            case GET_STATUS -> {
+                detectMissedVersion(senderId, request.getKnownVersion());
+                yield awaitNewerVersion(request)
                         .thenApply(ignored -> localStatus.get().toByteString());
+            }
             case GET_UPDATE ->
                 cache.isPopulated()
                         ? respondWithUpdate(request, awaitNewerVersion(request))
@@ -107,6 +120,15 @@ final class ControlPeers {
             }
             case KIND_NOT_SET -> failRequest("does not know this kind of request");
         };
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The wait cannot fail.
+    private void detectMissedVersion(String senderId, long outdatedVersion) {
+        cache.awaitNewerVersion(outdatedVersion, MAX_POLL_LAG_MILLIS).thenRun(() -> {
+            if (cache.getView().getVersion() <= outdatedVersion) {
+                announcerId.complete(senderId);
+            }
+        });
     }
 
     private CompletableFuture<Void> awaitNewerVersion(PeerRequest request) {

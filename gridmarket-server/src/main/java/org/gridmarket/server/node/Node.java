@@ -94,7 +94,7 @@ public final class Node {
     private void startComponents() throws IOException, InterruptedException {
         DataDirectory data = new DataDirectory(bundle);
         addComponent(data.acquireLock());
-        ControlCache cache = data.getControlDirectory().openCache(bundle.readSeedState());
+        ControlCache cache = addComponent(data.getControlDirectory().openCache(bundle.readSeedState()));
         NodeTransport transport = addComponent(startTransport(cache));
         ReplicationHost replication = addComponent(new ReplicationHost(transport, ReplicationOptions.DEFAULTS));
         ShardHost shards = addComponent(new ShardHost(

@@ -1,15 +1,11 @@
 package org.gridmarket.server.rebalancing;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.gridmarket.protocol.control.ControlChange;
@@ -23,6 +19,7 @@ import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.server.control.ControlCache;
 import org.gridmarket.server.control.ControlProposer;
 import org.gridmarket.server.control.ControlView;
+import org.gridmarket.server.control.LeaderRequester;
 import org.gridmarket.server.shard.ShardHost;
 import org.gridmarket.server.shard.ShardLeader;
 
@@ -30,15 +27,12 @@ import org.gridmarket.server.shard.ShardLeader;
 final class HandoffPeers implements MoveDriver.Cluster {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
-    private static final long RETRY_DELAY_MILLIS = 25;
 
     private final ControlCache cache;
     private final ControlProposer proposer;
     private final NodeTransport transport;
     private final ShardHost shards;
-
-    /** The index, among each shard's replicas, of the node to ask next. It stays on a node until that fails. */
-    private final Map<Integer, Integer> leaderIndexesByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, LeaderRequester> requestersByShardId = new ConcurrentHashMap<>();
 
     HandoffPeers(ControlCache cache, ControlProposer proposer, NodeTransport transport, ShardHost shards) {
         this.cache = cache;
@@ -50,23 +44,14 @@ final class HandoffPeers implements MoveDriver.Cluster {
     }
 
     @Override
-    public HandoffProgress commitStep(int shardId, HandoffStep step) throws TimeoutException, InterruptedException {
+    public HandoffProgress commitStep(int shardId, HandoffStep step)
+            throws IOException, TimeoutException, InterruptedException {
         HandoffRequest request =
                 HandoffRequest.newBuilder().setShardId(shardId).setStep(step).build();
-        long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-        while (System.nanoTime() - deadlineNanos < 0) {
-            List<String> nodeIds = cache.getView().getReplicaNodeIds(shardId);
-            int index = leaderIndexesByShardId.getOrDefault(shardId, 0) % nodeIds.size();
-            try {
-                return HandoffProgress.parseFrom(sendRequest(nodeIds.get(index), request)
-                        .get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-            } catch (ExecutionException | TimeoutException | InvalidProtocolBufferException exception) {
-                leaderIndexesByShardId.put(shardId, index + 1);
-                Thread.sleep(RETRY_DELAY_MILLIS);
-            }
-        }
-        throw new TimeoutException(
-                "shard " + shardId + " had no reachable leader for " + LEADER_TIMEOUT.toSeconds() + " s");
+        LeaderRequester requester = requestersByShardId.computeIfAbsent(
+                shardId, id -> new LeaderRequester(id, () -> cache.getView().getReplicaNodeIds(id)));
+        return HandoffProgress.parseFrom(
+                requester.<ByteString>sendRequest(nodeId -> sendRequest(nodeId, request), LEADER_TIMEOUT));
     }
 
     @Override
@@ -76,7 +61,7 @@ final class HandoffPeers implements MoveDriver.Cluster {
 
     @Override
     public ControlView updateControlState(Function<ControlView, ControlChange> planner) throws InterruptedException {
-        return proposer.updateState(planner);
+        return proposer.updateStateWithoutPropagationWait(planner);
     }
 
     private CompletableFuture<ByteString> sendRequest(String nodeId, HandoffRequest request) {

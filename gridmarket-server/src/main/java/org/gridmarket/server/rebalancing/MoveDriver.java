@@ -30,7 +30,8 @@ final class MoveDriver {
     /** The three logs that a move changes. */
     interface Cluster {
         /** Returns the shard's progress at or after {@code step}. After an exception the step may still commit. */
-        HandoffProgress commitStep(int shardId, HandoffStep step) throws TimeoutException, InterruptedException;
+        HandoffProgress commitStep(int shardId, HandoffStep step)
+                throws IOException, TimeoutException, InterruptedException;
 
         /** Throws unless the control shard can commit. */
         void checkControlShard() throws InterruptedException;

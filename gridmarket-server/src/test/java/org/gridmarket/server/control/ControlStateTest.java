@@ -2,6 +2,7 @@ package org.gridmarket.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.server.shard.ShardCluster.awaitCondition;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,7 +80,9 @@ class ControlStateTest {
         ControlCache follower = openCache("follower");
         addToken(source, "first");
         ControlUpdate changes = source.getUpdate(1);
-        ControlUpdate oldState = openCache("source").getUpdate(1);
+        ControlUpdate oldState = awaitCondition()
+                .until(() -> openCache("source"), ControlCache::isPopulated)
+                .getUpdate(1);
         CompletableFuture<Void> longPoll = follower.awaitNewerVersion(2, 60_000);
 
         assertThat(changes.hasState()).isFalse();
@@ -96,7 +99,9 @@ class ControlStateTest {
 
     @Test
     void aDamagedCacheFileCountsAsMissing() throws IOException {
-        addToken(openCache("cache"), "first");
+        try (ControlCache cache = openCache("cache")) {
+            addToken(cache, "first");
+        }
         assertThat(openCache("cache").isPopulated()).isTrue();
 
         byte[] content = Files.readAllBytes(directory.resolve("cache"));
