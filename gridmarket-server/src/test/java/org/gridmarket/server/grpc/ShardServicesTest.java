@@ -202,18 +202,15 @@ class ShardServicesTest {
         try (TestStream stream = openStream(
                 AGGREGATOR, OpenStream.newBuilder().addQuoteMarketIds("far").addQuoteMarketIds("absent"))) {
             QuoteBatch first = stream.readItem().getQuotes();
-            // The tick intervals decide which batches are heartbeats.
-            QuoteBatch second =
-                    awaitCondition().until(() -> stream.readItem().getQuotes(), batch -> batch.getUpdatesCount() > 0);
-            TradeItem heartbeat = awaitCondition()
-                    .until(stream::readItem, item -> item.getQuotes().getUpdatesCount() == 0);
+            QuoteBatch heartbeat = stream.readItem().getQuotes();
+            QuoteBatch second = stream.readItem().getQuotes();
 
             assertThat(first.getUpdatesList())
                     .extracting(QuoteUpdate::getMarketId)
                     .containsExactly("far");
             assertThat(new QuoteUpdateCodec().decode(first.getUpdates(0)).slots())
                     .hasSize(TestGrid.SLOT_COUNT);
-            assertThat(heartbeat.hasQuotes()).isTrue();
+            assertThat(heartbeat.getUpdatesList()).isEmpty();
             assertThat(second.getUpdates(0).getComplete()).isFalse();
             assertThat(second.getUpdates(0).getVersion())
                     .isGreaterThan(first.getUpdates(0).getVersion());
