@@ -15,11 +15,15 @@ import org.gridmarket.core.order.UnsettledOrderIds;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** The state of one feeder's market. The other classes of this package each apply one group of rules to it. */
 final class Book {
+    private static final int CURVE_MILLIS_PER_ORDER = 100;
+    private static final int QUEUE_MILLIS_PER_ORDER = 20;
+
     final String feederId;
     final Boundary boundary;
     final Horizon horizon;
@@ -41,6 +45,11 @@ final class Book {
 
     /** The rows whose position or boundary has changed since then. */
     final BitSet changedRows = new BitSet();
+    /** The rows that have changed since the last tick, and hold or need more than their target. */
+    final BitSet recalledRows = new BitSet();
+
+    final ScanTimer curveTimer = new ScanTimer(CURVE_MILLIS_PER_ORDER);
+    final ScanTimer queueTimer = new ScanTimer(QUEUE_MILLIS_PER_ORDER);
 
     Book(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         this.quotes = quotes;
@@ -53,7 +62,7 @@ final class Book {
         positions = new Positions(horizon);
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
-        offers = new Offers(boundary, maker, quotes, positions, orders);
+        offers = new Offers(boundary, maker, quotes, positions, orders, queueTimer);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -89,7 +98,32 @@ final class Book {
 
     /** Makes the next pass over the queue consider the order's whole window. */
     void markWindowImproved(int order) {
-        offers.markImproved(getFirstSlot(order), getEndSlot(order));
+        markWindowImproved(order, Urgency.PROMPT);
+    }
+
+    void markWindowImproved(int order, Urgency urgency) {
+        offers.markImproved(getFirstSlot(order), getEndSlot(order), urgency);
+    }
+
+    boolean hasReportedQueue(int row) {
+        int slot = Horizon.toSlot(row);
+        return queueChanges[Horizon.toDirection(row).getIndex()].hasQueue(slot, slot + 1);
+    }
+
+    void markRowChanged(int row) {
+        changedRows.set(row);
+        curveTimer.request(Urgency.ROUTINE);
+        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getTarget(row)) {
+            recalledRows.set(row);
+        }
+    }
+
+    void closeSlot() {
+        Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(recalledRows, Horizon.ROWS_PER_SLOT);
+        for (QueueChanges changes : queueChanges) {
+            changes.closeSlot();
+        }
     }
 
     /** Starts all the cache misses of a trade in {@code slot} together. */
@@ -115,6 +149,9 @@ final class Book {
         maker.transfer(codec);
         offers.transfer(codec);
         codec.transferBits(changedRows);
+        codec.transferBits(recalledRows);
+        curveTimer.transfer(codec);
+        queueTimer.transfer(codec);
         for (QueueChanges changes : queueChanges) {
             changes.transfer(codec);
         }

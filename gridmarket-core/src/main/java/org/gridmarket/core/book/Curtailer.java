@@ -52,7 +52,7 @@ final class Curtailer {
             int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : (int) getOwnExcessWatts(row);
             blocked |= remainingWatts > 0;
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
-                book.changedRows.set(Horizon.toOppositeRow(row));
+                book.markRowChanged(Horizon.toOppositeRow(row));
                 book.offers.refresh(Horizon.toSlot(row));
             }
         }

@@ -7,7 +7,6 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -21,6 +20,9 @@ import org.gridmarket.core.time.Horizon;
 final class CurveBuilder {
     private static final int ENERGY_PRICE = 0;
     private static final int OWN_LIMIT = 1;
+
+    /** A published row costs about as much as reading this many orders. */
+    private static final int ORDERS_PER_ROW = 20;
 
     private final Book book;
     private final OrderTable orders;
@@ -49,13 +51,6 @@ final class CurveBuilder {
         reviewing = true;
     }
 
-    boolean hasChanges() {
-        return reviewing
-                || !book.changedRows.isEmpty()
-                || book.queueChanges[0].hasNewChanges()
-                || book.queueChanges[1].hasNewChanges();
-    }
-
     /** Returns whether the parent counts on headroom in {@code row} that is sold, which would delay a derating. */
     boolean isUrgent(int row) {
         return book.positions.getFloor(row)
@@ -79,9 +74,9 @@ final class CurveBuilder {
     private BitSet selectSlots(Direction direction) {
         QueueChanges changes = book.queueChanges[direction.getIndex()];
         if (reviewing) {
-            changes.recordUrgent(0, horizon.getSlotCount());
+            changes.record(0, horizon.getSlotCount(), 0);
         }
-        BitSet slots = changes.pollSlots(horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
+        BitSet slots = changes.pollSlots();
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == direction && isOutdated(row)) {
                 slots.set(Horizon.toSlot(row));
@@ -112,18 +107,37 @@ final class CurveBuilder {
         return differs;
     }
 
+    boolean hasNewLimit(int row) {
+        return inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row);
+    }
+
+    /** Returns whether headroom idles at the gate because the parent believes in a queue that does not take it. */
+    boolean hasIdleHeadroom() {
+        for (int row = 0; row < horizon.getRowCount() && horizon.hasReachedGate(Horizon.toSlot(row)); row++) {
+            if (book.boundary.getRentLevel(row) > 0 && overstatesQueue(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isOutdated(int row) {
         return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
-                || inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row)
+                || hasNewLimit(row)
                 || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
 
     private void collectDemand(Direction direction, BitSet slots) {
         demand.clear(horizon.getSlotCount());
+        book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ORDERS_PER_ROW);
         long queuedWh = 0;
         boolean waiting = orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
+        for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            book.workspace.topCosts[slot] =
+                    book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentLadder.TOP_LEVEL);
+        }
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);
@@ -132,6 +146,7 @@ final class CurveBuilder {
                 addPendingRelease(order);
             }
         }
+        demand.finish(horizon.getSlotCount());
         book.queueChanges[direction.getIndex()].setQueuedWh(queuedWh);
     }
 
@@ -154,15 +169,19 @@ final class CurveBuilder {
         }
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
-        if (orders.hasLimitPrice(order)) {
-            for (slot = slots.nextSetBit(slot); slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
+        int maxCost = orders.getMaxCost(order);
+        int firstSlot = slot;
+        for (; maxCost != Integer.MAX_VALUE && slot < endSlot; slot++) {
+            if (maxCost < book.workspace.topCosts[slot] && slots.get(slot)) {
+                demand.addAtLevel(firstSlot, slot, orders.getLevel(order), watts);
                 addRequest(order, slot, watts);
+                firstSlot = slot + 1;
             }
-        } else {
-            demand.addAtLevel(slot, endSlot, orders.getLevel(order), watts);
         }
+        demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
     }
 
+    /** Adds a request in a slot that is ranked, or in which the order does not accept every rent. */
     private void addRequest(int order, int slot, long watts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
@@ -171,11 +190,9 @@ final class CurveBuilder {
         }
         if (rentLevel < RentLadder.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
-        } else if (horizon.isRanked(slot)) {
+        } else {
             demand.addRanked(
                     slot, matcher.yieldsPartSlot(order, slot) ? 0 : book.rationing.computeRank(order), (int) watts);
-        } else {
-            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
         }
     }
 
@@ -235,6 +252,10 @@ final class CurveBuilder {
         }
         long openPermille = horizon.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
         return Math.max(watts, demandWatts * IntegerMath.PERMILLE / openPermille);
+    }
+
+    void closeSlot() {
+        inputs.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
     void transfer(Codec codec) {

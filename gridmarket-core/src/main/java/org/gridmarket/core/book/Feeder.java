@@ -33,9 +33,6 @@ public final class Feeder implements Allocator {
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
-    private final ScanThrottle curveThrottle = new ScanThrottle(20, 30_000);
-    private final ScanThrottle queueThrottle = new ScanThrottle(4, 1000);
-
     /** @param pathIds the markets from the root down to this one */
     public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         book = new Book(pathIds, boundary, quotes, workspace);
@@ -69,9 +66,16 @@ public final class Feeder implements Allocator {
         return queries;
     }
 
-    /** Decides {@code command}, which must carry the device's next sequence, and emits exactly one event. */
-    public void decide(int device, Command command) {
+    /**
+     * Decides {@code command}, which must carry the device's next sequence, and emits exactly one event.
+     *
+     * @return the market time from which a tick has work here
+     */
+    public long decide(int device, Command command) {
         commandHandler.decide(device, command);
+        book.curveTimer.request(Urgency.ROUTINE);
+        boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
+        return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
 
     @Override
@@ -79,7 +83,10 @@ public final class Feeder implements Allocator {
         book.offers.refresh(Horizon.toSlot(row));
         curtailer.checkRow(row);
 
-        book.changedRows.set(row);
+        book.markRowChanged(row);
+        if (curveBuilder.hasNewLimit(row)) {
+            book.curveTimer.request(Urgency.PROMPT);
+        }
     }
 
     @Override
@@ -87,19 +94,22 @@ public final class Feeder implements Allocator {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
             curtailer.checkRow(row);
+            book.markRowChanged(row);
         }
         queueServer.reviewAdvanceShares();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             book.offers.refresh(slot);
         }
         releaser.retryAll();
-        book.changedRows.set(0, horizon.getRowCount());
         curveBuilder.review();
 
-        book.offers.markImproved(0, horizon.getSlotCount());
-        queueThrottle.reset();
+        book.offers.markImproved(0, horizon.getSlotCount(), Urgency.IMMEDIATE);
+        requestCurvesNow();
+    }
+
+    private void requestCurvesNow() {
         nextCurveMillis = 0;
-        curveThrottle.reset();
+        book.curveTimer.request(Urgency.IMMEDIATE);
     }
 
     @Override
@@ -124,26 +134,29 @@ public final class Feeder implements Allocator {
         book.positions.closeSlot();
         book.maker.closeSlot();
         book.offers.closeSlot();
+        book.closeSlot();
+        curveBuilder.closeSlot();
+        releaser.retryAll();
     }
 
     @Override
     public void report() {
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
-        for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
+        for (int row = book.recalledRows.nextSetBit(0); row >= 0; row = book.recalledRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             if (curveBuilder.isUrgent(row)) {
-                curveThrottle.reset();
+                book.curveTimer.request(Urgency.IMMEDIATE);
             }
         }
-
-        if (curveBuilder.hasChanges() && clock.getRealMillis() >= nextCurveMillis && curveThrottle.tryAcquire(book)) {
+        book.recalledRows.clear();
+        if (clock.getRealMillis() >= nextCurveMillis && book.curveTimer.tryStart(book, book.workspace.curveBudget)) {
             nextCurveMillis = clock.getRealMillis()
                     + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
                     - ShardClock.TICK_MILLIS / 2;
             curveBuilder.publishCurves();
         }
-        if (!curveBuilder.hasChanges()) {
+        if (!book.curveTimer.isRequested()) {
             reportTotals(book.boundary.getLink());
         }
     }
@@ -164,24 +177,26 @@ public final class Feeder implements Allocator {
     @Override
     public void allocate() {
         if (curtailer.curtail()) {
-            nextCurveMillis = 0;
-            curveThrottle.reset();
+            requestCurvesNow();
         }
         queueServer.servePendingReleases();
-        if (book.offers.hasImprovedRows() && queueThrottle.tryAcquire(book)) {
+        if (book.queueTimer.tryStart(book, book.workspace.queueBudget)) {
             queueServer.serveOrders();
+            if (curveBuilder.hasIdleHeadroom()) {
+                book.curveTimer.request(Urgency.PROMPT);
+            }
         }
         crosser.crossQueues();
     }
 
     @Override
     public long getIdleUntilMillis() {
-        boolean busy = curveBuilder.hasChanges()
-                || book.offers.hasImprovedRows()
-                || curtailer.isActive()
-                || releaser.isRetryDue();
-
-        return busy ? 0 : closer.getNextExpiryMillis();
+        if (curtailer.isActive() || releaser.isRetryDue() || !book.recalledRows.isEmpty()) {
+            return 0;
+        }
+        return Math.min(
+                closer.getNextExpiryMillis(),
+                Math.min(book.curveTimer.getDueMillis(book), book.queueTimer.getDueMillis(book)));
     }
 
     @Override
@@ -203,7 +218,5 @@ public final class Feeder implements Allocator {
         enrolment.transfer(codec);
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
-        curveThrottle.transfer(codec);
-        queueThrottle.transfer(codec);
     }
 }

@@ -8,6 +8,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
@@ -35,12 +36,16 @@ final class Offers {
     /** With more headroom than this in both directions together, each side's fills soon make room for the other's. */
     private static final int MAX_CROSSING_HEADROOM_WATTS = 1000;
 
+    private static final int MAX_IDLE_PERCENT = 10;
+    private static final int MAX_IDLE_PERCENT_AT_GATE = 2;
+
     private final Boundary boundary;
     private final Horizon horizon;
     private final MarketMaker maker;
     private final QuoteHistory quotes;
     private final Positions positions;
     private final OrderTable orders;
+    private final ScanTimer queueTimer;
     private final Table rows;
 
     /** The rows in which a queued order may now get something. */
@@ -48,7 +53,14 @@ final class Offers {
 
     private final BitSet crossingSlots = new BitSet();
 
-    Offers(Boundary boundary, MarketMaker maker, QuoteHistory quotes, Positions positions, OrderTable orders) {
+    Offers(
+            Boundary boundary,
+            MarketMaker maker,
+            QuoteHistory quotes,
+            Positions positions,
+            OrderTable orders,
+            ScanTimer queueTimer) {
+        this.queueTimer = queueTimer;
         this.quotes = quotes;
         this.boundary = boundary;
         this.maker = maker;
@@ -121,10 +133,20 @@ final class Offers {
         rows.set(row, SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
+            queueTimer.request(computeUrgency(row, openLevelCount, oldOpenLevelCount));
         }
 
         rows.set(row, COST, cost);
         rows.set(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
+    }
+
+    /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
+    private Urgency computeUrgency(int row, int openLevelCount, int oldOpenLevelCount) {
+        long headroomPercent = getHeadroom(row, openLevelCount - 1) * 100 / Math.max(1, boundary.getTradingLimit(row));
+        boolean prompt = horizon.hasReachedGate(Horizon.toSlot(row))
+                ? headroomPercent >= MAX_IDLE_PERCENT_AT_GATE
+                : headroomPercent >= MAX_IDLE_PERCENT && openLevelCount > oldOpenLevelCount;
+        return prompt ? Urgency.PROMPT : Urgency.ROUTINE;
     }
 
     private int countOpenLevels(int row) {
@@ -137,12 +159,9 @@ final class Offers {
     }
 
     /** Makes the next pass over the queue consider both rows of the slots in {@code [firstSlot, endSlot)}. */
-    void markImproved(int firstSlot, int endSlot) {
+    void markImproved(int firstSlot, int endSlot, Urgency urgency) {
+        queueTimer.request(urgency);
         improvedRows.set(firstSlot * Horizon.ROWS_PER_SLOT, endSlot * Horizon.ROWS_PER_SLOT);
-    }
-
-    boolean hasImprovedRows() {
-        return !improvedRows.isEmpty();
     }
 
     /** Reopens the improved rows for a pass over the queue, and returns those that some level can book. */
@@ -160,7 +179,8 @@ final class Offers {
 
     void closeSlot() {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
-        crossingSlots.clear();
+        Bits.shiftDown(improvedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(crossingSlots, 1);
     }
 
     int prefetch(int endSlot) {

@@ -1,54 +1,42 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
-import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 
-/**
- * Decides when one direction's queue has changed enough to rebuild its curves. A rebuild reads the whole queue, so it
- * waits for a change in proportion to the queue, and the cost per command does not grow with the feeder.
- */
+/** How one direction's queue has changed since its curves were built. */
 final class QueueChanges {
-    private final BitSet changedSlots = new BitSet();
+    private static final int SIGNIFICANT_PERCENT = 20;
 
-    /** The slots whose last curve had queued demand. A first order in any other slot is reported at once. */
+    private final BitSet changedSlots = new BitSet();
+    /** The slots whose last curve had queued demand. */
     private final BitSet queuedSlots = new BitSet();
 
-    private final BitSet urgentSlots = new BitSet();
     private long queuedWh;
-    private long changedWh;
-    private boolean hasNewChanges;
+    private long addedWh;
 
-    /** Records that {@code energyWh} joined or left the queue for the slots in {@code [firstSlot, endSlot)}. */
+    /** Records that {@code energyWh} joined the queue, or left it if negative, in {@code [firstSlot, endSlot)}. */
     void record(int firstSlot, int endSlot, int energyWh) {
-        if (energyWh > 0) {
-            changedSlots.set(firstSlot, endSlot);
-            changedWh += energyWh;
-            hasNewChanges = true;
-        }
+        changedSlots.set(firstSlot, endSlot);
+        addedWh += energyWh;
     }
 
-    void recordUrgent(int firstSlot, int endSlot) {
-        urgentSlots.set(firstSlot, endSlot);
-        hasNewChanges = true;
+    /** Returns whether the net change is more than the drift of a queue whose orders are being amended. */
+    boolean isSignificant() {
+        return Math.abs(addedWh) * 100 > queuedWh * SIGNIFICANT_PERCENT;
     }
 
-    boolean hasNewChanges() {
-        return hasNewChanges;
+    /** Returns whether the parent knows of queued demand in every slot of {@code [firstSlot, endSlot)}. */
+    boolean hasQueue(int firstSlot, int endSlot) {
+        return queuedSlots.nextClearBit(firstSlot) >= endSlot;
     }
 
-    /** Removes and returns the slots to rebuild now. */
-    BitSet pollSlots(int deadbandPermille) {
+    /** Removes and returns the slots to rebuild. */
+    BitSet pollSlots() {
         BitSet slots = new BitSet();
         slots.or(changedSlots);
-        if (changedWh * IntegerMath.PERMILLE <= queuedWh * deadbandPermille) {
-            slots.andNot(queuedSlots);
-        }
-        slots.or(urgentSlots);
-        urgentSlots.clear();
-        changedSlots.andNot(slots);
-        changedWh = changedSlots.isEmpty() ? 0 : changedWh;
-        hasNewChanges = false;
+        changedSlots.clear();
+        addedWh = 0;
         return slots;
     }
 
@@ -60,16 +48,19 @@ final class QueueChanges {
         queuedSlots.set(slot, queued);
     }
 
+    void closeSlot() {
+        Bits.shiftDown(changedSlots, 1);
+        Bits.shiftDown(queuedSlots, 1);
+    }
+
     int prefetch() {
-        return changedSlots.size();
+        return changedSlots.size() + queuedSlots.size();
     }
 
     void transfer(Codec codec) {
         codec.transferBits(changedSlots);
         codec.transferBits(queuedSlots);
-        codec.transferBits(urgentSlots);
         queuedWh = codec.transfer(queuedWh);
-        changedWh = codec.transfer(changedWh);
-        hasNewChanges = codec.transfer(hasNewChanges);
+        addedWh = codec.transfer(addedWh);
     }
 }

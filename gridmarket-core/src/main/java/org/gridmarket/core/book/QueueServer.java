@@ -35,7 +35,7 @@ final class QueueServer {
                 trader.begin(order);
                 releaser.releaseExcess(order);
                 trader.commitAndEmitChanges(order, EventType.RELEASED);
-                book.markWindowImproved(order);
+                book.markWindowImproved(order, Urgency.ROUTINE);
                 closer.closeIfReleased(order);
             }
         }
@@ -51,11 +51,9 @@ final class QueueServer {
     }
 
     void serveOrders() {
-        if (book.offers.hasImprovedRows()) {
-            int[] openRows = book.offers.reopenImprovedRows();
-            for (Direction direction : Direction.BOTH) {
-                serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));
-            }
+        int[] openRows = book.offers.reopenImprovedRows();
+        for (Direction direction : Direction.BOTH) {
+            serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));
         }
     }
 
@@ -80,20 +78,33 @@ final class QueueServer {
                 && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
-        // The second pass gives what is left to the orders that yielded a part slot in the first.
-        for (int index = 0; index < 2 * candidates.size(); index++) {
-            int order = candidates.get(index % candidates.size());
-            boolean firstPass = index < candidates.size();
-            if ((firstPass || startsInGateSlot(order)) && canBook.test(order)) {
+        book.workspace.queueBudget.consume(orders.getRowCount());
+        for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
+            int order = candidates.get(index);
+            if (canBook.test(order)) {
                 trader.begin(order);
-                if (firstPass) {
-                    matcher.fillAheadOfOthers(order);
-                } else {
-                    matcher.fill(order, Command.NO_QUOTE);
-                }
+                matcher.fillAheadOfOthers(order);
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
+        // What is left goes to the orders that yielded a part slot.
+        for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
+            int order = candidates.get(index);
+            if (startsInGateSlot(order) && canBook.test(order)) {
+                trader.begin(order);
+                matcher.fill(order, Command.NO_QUOTE);
+                trader.commitAndEmitChanges(order, EventType.FILLED);
+            }
+        }
+    }
+
+    private boolean isAnyOpen(int[] rows) {
+        for (int row : rows) {
+            if (book.offers.isOpenTo(row, 0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean startsInGateSlot(int order) {

@@ -13,8 +13,8 @@ final class QueuedDemand {
     /** By rent level below the top one, the demand that accepts that rent and no more. */
     private final long[][] priceLimitedWatts = new long[RentLadder.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
 
-    /** By service level, the demand that accepts any rent, in slots that are not ranked yet. */
-    private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT];
+    /** By service level, the demand that accepts any rent, in unranked slots, as the change from the slot before. */
+    private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT + 1];
 
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
 
@@ -37,9 +37,16 @@ final class QueuedDemand {
     }
 
     void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
-        long[] totals = levelWatts[level];
-        for (int slot = firstSlot; slot < endSlot; slot++) {
-            totals[slot] += watts;
+        levelWatts[level][firstSlot] += watts;
+        levelWatts[level][endSlot] -= watts;
+    }
+
+    /** Turns the changes into totals. Call it once, after the last addition. */
+    void finish(int slotCount) {
+        for (long[] watts : levelWatts) {
+            for (int slot = 1; slot < slotCount; slot++) {
+                watts[slot] += watts[slot - 1];
+            }
         }
     }
 

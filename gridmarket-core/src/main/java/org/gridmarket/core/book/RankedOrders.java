@@ -1,12 +1,15 @@
 package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongHeaps;
 import java.util.function.IntPredicate;
 
-/** Orders sorted by rank, highest first. It is scratch space. */
+/** Orders by rank, highest first. Most passes read only the first few, so it sorts lazily. It is scratch space. */
 final class RankedOrders {
+    /** A heap of the unsorted keys, followed by the sorted ones in reverse. */
     private final LongArrayList keys = new LongArrayList();
+
+    private int heapSize;
 
     /** Replaces the contents with the rows of the book's order table that pass {@code filter}. */
     void select(Book book, IntPredicate filter) {
@@ -16,7 +19,8 @@ final class RankedOrders {
                 keys.add(((long) -book.rationing.computeRank(order) << 32) | order);
             }
         }
-        Arrays.sort(keys.elements(), 0, keys.size());
+        heapSize = keys.size();
+        LongHeaps.makeHeap(keys.elements(), heapSize, null);
     }
 
     int size() {
@@ -24,6 +28,15 @@ final class RankedOrders {
     }
 
     int get(int index) {
-        return (int) keys.getLong(index);
+        long[] heap = keys.elements();
+        while (size() - heapSize <= index) {
+            long best = heap[0];
+            heap[0] = heap[--heapSize];
+            heap[heapSize] = best;
+            if (heapSize > 0) {
+                LongHeaps.downHeap(heap, heapSize, 0, null);
+            }
+        }
+        return (int) heap[size() - 1 - index];
     }
 }

@@ -47,9 +47,13 @@ final class Releaser {
     }
 
     private void awaitHeadroom(int order, int fill) {
-        awaitedRows.set(Horizon.toRow(
+        int row = Horizon.toRow(
                 book.horizon.getSlot(schedule.getStart(fill)),
-                orders.getDirection(order).getOpposite()));
+                orders.getDirection(order).getOpposite());
+        awaitedRows.set(row);
+        if (!book.hasReportedQueue(row)) {
+            book.curveTimer.request(Urgency.PROMPT);
+        }
     }
 
     boolean isRetryDue() {

@@ -66,7 +66,7 @@ final class Trader {
             int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
             book.positions.add(row, orders.getLevel(order), -schedule.getWatts(fill), false);
             book.positions.add(row, level, schedule.getWatts(fill), false);
-            book.changedRows.set(row);
+            book.markRowChanged(row);
         }
     }
 
@@ -184,12 +184,16 @@ final class Trader {
         int oppositeRow = Horizon.toOppositeRow(row);
         book.positions.add(row, orders.getLevel(order), watts, givesRelief);
         book.offers.refresh(slot);
-        book.changedRows.set(row);
-        book.changedRows.set(oppositeRow);
+        book.markRowChanged(row);
+        book.markRowChanged(oppositeRow);
+        if (watts < 0 && book.boundary.getRentLevel(row) > 0 && !book.hasReportedQueue(row)) {
+            // Only another feeder can use this scarce headroom.
+            book.curveTimer.request(Urgency.PROMPT);
+        }
         if (watts < 0 && hasQueuedSibling(order)) {
-            book.offers.markImproved(slot, slot + 1);
+            book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
             for (QueueChanges changes : book.queueChanges) {
-                changes.recordUrgent(slot, slot + 1);
+                changes.record(slot, slot + 1, 0);
             }
         }
     }
@@ -222,22 +226,24 @@ final class Trader {
         Direction direction = orders.getDirection(order);
         QueueChanges changes = book.queueChanges[direction.getIndex()];
         int queuedWh = getQueuedWh(order);
-        if (queuedWh > 0 || oldQueuedWh > 0) {
-            int firstSlot = book.getFirstSlot(order);
-            int endSlot = book.getEndSlot(order);
-            if (firstSlot == oldFirstSlot
-                    && endSlot == oldEndSlot
-                    && orders.getMaxCost(order) == oldMaxCost
-                    && orders.getUsableWatts(order) == oldUsableWatts) {
-                changes.record(firstSlot, endSlot, Math.abs(queuedWh - oldQueuedWh));
-            } else {
-                changes.record(oldFirstSlot, oldEndSlot, oldQueuedWh);
-                changes.record(firstSlot, endSlot, queuedWh);
-            }
+        int firstSlot = queuedWh == 0 ? 0 : book.getFirstSlot(order);
+        int endSlot = queuedWh == 0 ? 0 : book.getEndSlot(order);
+        if (queuedWh != oldQueuedWh
+                || firstSlot != oldFirstSlot
+                || endSlot != oldEndSlot
+                || orders.getMaxCost(order) != oldMaxCost
+                || orders.getUsableWatts(order) != oldUsableWatts) {
+            changes.record(oldFirstSlot, oldEndSlot, -oldQueuedWh);
+            changes.record(firstSlot, endSlot, queuedWh);
+            boolean reachesNewSlots = queuedWh > 0
+                    && (firstSlot < oldFirstSlot || endSlot > oldEndSlot || orders.getMaxCost(order) > oldMaxCost)
+                    && !changes.hasQueue(firstSlot, endSlot);
+            book.curveTimer.request(reachesNewSlots || changes.isSignificant() ? Urgency.PROMPT : Urgency.ROUTINE);
         }
         if (orders.isReleasePending(order) || oldReleasePending) {
-            book.queueChanges[direction.getOpposite().getIndex()].recordUrgent(
-                    0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)));
+            book.curveTimer.request(Urgency.ROUTINE);
+            book.queueChanges[direction.getOpposite().getIndex()].record(
+                    0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)), 0);
         }
     }
 

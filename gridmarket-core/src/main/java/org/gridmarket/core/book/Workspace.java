@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
 /** Scratch space that all feeders of a shard share, so that it stays in cache. Nothing in it outlives an input. */
@@ -16,8 +17,13 @@ public final class Workspace {
     final ReleasePlan releasePlan = new ReleasePlan();
     final Segments segments = new Segments();
     final QueuedDemand queuedDemand = new QueuedDemand();
+    /** By slot, the cost at the highest rent. */
+    final int[] topCosts = new int[Horizon.MAX_SLOT_COUNT];
+
     final Curve curve = new Curve();
     final RankedOrders rankedOrders = new RankedOrders();
+    final ScanBudget curveBudget = new ScanBudget();
+    final ScanBudget queueBudget = new ScanBudget();
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
@@ -25,5 +31,10 @@ public final class Workspace {
     public Workspace(ShardClock clock, BookOutput output) {
         this.output = output;
         event = new EventBuffer(clock);
+    }
+
+    public void startTick(int marketCount, long marketMillisSinceLastTick) {
+        curveBudget.renew(marketCount, marketMillisSinceLastTick);
+        queueBudget.renew(marketCount, marketMillisSinceLastTick);
     }
 }

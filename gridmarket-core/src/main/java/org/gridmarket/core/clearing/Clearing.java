@@ -20,6 +20,7 @@ import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,8 @@ public final class Clearing implements Allocator {
     @Override
     public void closeSlot() {
         sums.closeSlot();
+        schedule.closeSlot();
+        Bits.shiftDown(rowsToReport, Horizon.ROWS_PER_SLOT);
         for (Child child : children) {
             child.getLink().closeSlot();
         }

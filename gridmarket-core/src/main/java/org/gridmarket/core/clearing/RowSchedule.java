@@ -1,8 +1,11 @@
 package org.gridmarket.core.clearing;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntConsumer;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The rows in which a parent has work for its children. Clearing a row visits every child, so rows in which demand has
@@ -10,7 +13,7 @@ import org.gridmarket.core.state.Codec;
  */
 final class RowSchedule {
     /** The most ticks that a drifted row waits, which it does only if all rows have drifted. */
-    private static final int MAX_DELAY_TICKS = 16;
+    private static final int MAX_DELAY_TICKS = 64;
 
     private final int rowCount;
     private final BitSet rowsToClear = new BitSet();
@@ -62,6 +65,12 @@ final class RowSchedule {
 
     boolean isEmpty() {
         return rowsToClear.isEmpty() && rowsToGrant.isEmpty() && driftedRows.isEmpty();
+    }
+
+    void closeSlot() {
+        for (BitSet rows : List.of(rowsToClear, rowsToGrant, driftedRows)) {
+            Bits.shiftDown(rows, Horizon.ROWS_PER_SLOT);
+        }
     }
 
     void transfer(Codec codec) {

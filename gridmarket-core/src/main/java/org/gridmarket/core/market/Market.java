@@ -17,6 +17,7 @@ import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
@@ -38,10 +39,13 @@ final class Market {
     private final QuoteHistory quotes;
     private final Allocator allocator;
     private final BiConsumer<String, Update> network;
+    private final boolean feeder;
     private boolean open;
 
-    /** The market time before which ticks skip this market. */
-    private long idleUntilMillis;
+    /** When ticks visit this market again, as market time plus stalled time. Waking early is harmless. */
+    private long wakeMillis;
+
+    private long nextReviewMillis;
 
     /** Whether the running snapshot still needs this market's state. */
     boolean snapshotPending;
@@ -51,13 +55,15 @@ final class Market {
         this.ancestorIds = ancestorIds;
         this.context = context;
         horizon = new Horizon(context.rules, context.clock);
+        nextReviewMillis = horizon.getNextReviewMillis();
         boundary = new Boundary(node, ancestorIds.size(), horizon);
         supply = new Supply(boundary);
         quotes = new QuoteHistory(boundary);
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
         List<String> pathIds = new ArrayList<>(ancestorIds);
         pathIds.add(node.id());
-        allocator = node.kind() == NodeKind.FEEDER
+        feeder = node.kind() == NodeKind.FEEDER;
+        allocator = feeder
                 ? new Feeder(pathIds, boundary, quotes, context.workspace)
                 : new Clearing(boundary, quotes, network);
     }
@@ -87,29 +93,61 @@ final class Market {
     }
 
     long getIdleUntilMillis() {
-        return open ? idleUntilMillis : Long.MAX_VALUE;
+        return open && wakeMillis != Long.MAX_VALUE ? wakeMillis - context.clock.getStalledMillis() : Long.MAX_VALUE;
     }
 
-    /** Must precede every change: saves the market for a running snapshot, and brings its horizon to the present. */
+    private void wakeBy(long marketMillis) {
+        if (marketMillis != Long.MAX_VALUE) {
+            wakeMillis = Math.min(wakeMillis, marketMillis == 0 ? 0 : marketMillis + context.clock.getStalledMillis());
+        }
+    }
+
+    boolean isFeeder() {
+        return feeder;
+    }
+
+    /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
+        saveForSnapshot();
+        wake(); }
+
+void wake() { wakeMillis = 0; }
+
+void saveForSnapshot() {
         if (snapshotPending) {
             context.writeToSnapshot(this);
         }
-        idleUntilMillis = 0;
-        if (context.clock.getMarketMillis() >= horizon.getNextReviewMillis()) {
-            review();
-        }
     }
 
-    /** Closes the slots that have ended, and applies the present lead times and rules to the rest. */
-    void review() {
+    /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
+    void decide(int device, Command command) {
+        saveForSnapshot();
+        wakeBy(((Feeder) allocator).decide(device, command));
+    }
+
+    long getNextReviewMillis() {
+        return nextReviewMillis;
+    }
+
+    /** Closes the slots that have ended. The slots that enter the horizon have no capacity until the next review. */
+    void closeEndedSlots() {
+        saveForSnapshot();
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
             allocator.closeSlot();
             boundary.closeSlot();
             quotes.closeSlot();
             horizon.closeSlot();
         }
+        if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
+            review();
+        }
+    }
+
+    /** Applies the present lead times and rules. */
+    void review() {
+        prepareForChange();
         horizon.review();
+        nextReviewMillis = horizon.getNextReviewMillis();
         boundary.getCapacity().recompute(row -> {});
         allocator.review();
     }
@@ -214,7 +252,8 @@ final class Market {
                 || isRecovering()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
                 || !(boundary.isRoot() || boundary.getLink().isIdle());
-        idleUntilMillis = busy ? 0 : Math.min(allocator.getIdleUntilMillis(), horizon.getNextReviewMillis());
+        wakeMillis = Long.MAX_VALUE;
+        wakeBy(busy ? 0 : allocator.getIdleUntilMillis());
     }
 
     void write(Codec writer) {
@@ -243,6 +282,7 @@ final class Market {
         quotes.transfer(codec);
         allocator.transfer(codec);
         open = codec.transfer(open);
-        idleUntilMillis = codec.transfer(idleUntilMillis);
+        wakeMillis = codec.transfer(wakeMillis);
+        nextReviewMillis = codec.transfer(nextReviewMillis);
     }
 }

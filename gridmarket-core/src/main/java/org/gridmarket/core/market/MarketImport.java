@@ -57,6 +57,7 @@ public final class MarketImport {
         context.clock.advancePast(sourceClock);
         for (Market market : registry.listParentsFirst()) {
             market.prepareForChange();
+            market.closeEndedSlots();
         }
     }
 

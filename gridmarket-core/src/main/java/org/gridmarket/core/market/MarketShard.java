@@ -32,6 +32,7 @@ public final class MarketShard {
 
     private final ShardContext context;
     private final CommandPrefetcher prefetcher;
+    private final PriceRound priceRound;
     private final MarketRegistry markets = new MarketRegistry();
     private final DeviceIndex deviceIndex = markets.getDeviceIndex();
     private final OperationHandler operationHandler;
@@ -40,6 +41,7 @@ public final class MarketShard {
 
     public MarketShard(ShardOutput output) {
         context = new ShardContext(output);
+        priceRound = new PriceRound(context);
         prefetcher = new CommandPrefetcher(context.workspace);
         operationHandler = new OperationHandler(context, markets);
         queries = new ShardQueries(context, markets);
@@ -58,7 +60,9 @@ public final class MarketShard {
         boolean slotEnded = marketMillis / slotMillis > context.clock.getMarketMillis() / slotMillis;
         context.clock.advance(term, marketMillis, monotonicMillis);
         if (slotEnded) {
-            wakeAllMarkets();
+            for (Market market : markets.listParentsFirst()) {
+                market.closeEndedSlots();
+            }
         }
     }
 
@@ -83,19 +87,8 @@ public final class MarketShard {
 
     /** Runs one price round and issues the next quote version. Call it every {@link #TICK_MILLIS}, and first in a term. */
     public void tick() {
-        context.clock.issueQuoteVersion();
-        long nowMillis = context.clock.getMarketMillis();
-        Market[] parentsFirst = markets.listParentsFirst();
-        for (int index = parentsFirst.length - 1; index >= 0; index--) {
-            if (parentsFirst[index].getIdleUntilMillis() <= nowMillis) {
-                parentsFirst[index].report();
-            }
-        }
-        for (Market market : parentsFirst) {
-            if (market.getIdleUntilMillis() <= nowMillis) {
-                market.allocate();
-            }
-        }
+
+        priceRound.run(markets.listParentsFirst());
     }
 
     /**
@@ -103,12 +96,7 @@ public final class MarketShard {
      * A virtual-time driver may skip the ticks up to it, but must tick within 1 s before a command.
      */
     public long getIdleUntilMillis() {
-        long idleUntilMillis = Long.MAX_VALUE;
-        Market[] parentsFirst = markets.listParentsFirst();
-        for (int index = 0; index < parentsFirst.length && idleUntilMillis > 0; index++) {
-            idleUntilMillis = Math.min(idleUntilMillis, parentsFirst[index].getIdleUntilMillis());
-        }
-        return Math.max(idleUntilMillis, context.clock.getMarketMillis());
+        return priceRound.findIdleUntilMillis(markets.listParentsFirst());
     }
 
     /**
@@ -134,8 +122,7 @@ public final class MarketShard {
         if (command.sequence() > expectedSequence) {
             return new CommandOutcome.Gap(expectedSequence);
         }
-        deviceIndex.getMarket(location).prepareForChange();
-        feeder.decide(device, command);
+        deviceIndex.getMarket(location).decide(device, command);
         return CommandOutcome.DECIDED;
     }
 

@@ -33,8 +33,7 @@ final class OperationHandler {
             addMarket(addMarket);
         } else {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
-            market.prepareForChange();
-            applyToMarket(market, operation);
+            market.saveForSnapshot(); applyToMarket(market, operation); market.wake();
         }
     }
 

@@ -60,6 +60,10 @@ public final class QuoteHistory {
         nextEntry[PRICES + slot] = price;
     }
 
+    public boolean hasChanges() {
+        return changed;
+    }
+
     /** Records the present prices as those of the current quote version. */
     public void record() {
         if (changed) {

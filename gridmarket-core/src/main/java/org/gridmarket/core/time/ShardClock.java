@@ -22,6 +22,8 @@ public final class ShardClock {
     private long marketMillis;
     private long realMillis;
     private long realOffsetMillis;
+    private long stalledMillis;
+    private long lastTickMarketMillis;
     private long quoteVersion;
 
     /** The real times of the latest ticks, newest first. */
@@ -32,8 +34,11 @@ public final class ShardClock {
             term = newTerm;
             realOffsetMillis = realMillis + UNKNOWN_GAP_MILLIS - monotonicMillis;
         }
-        realMillis = Math.max(realMillis, monotonicMillis + realOffsetMillis);
-        marketMillis = Math.max(marketMillis, newMarketMillis);
+        long realStepMillis = Math.max(0, monotonicMillis + realOffsetMillis - realMillis);
+        long marketStepMillis = Math.max(0, newMarketMillis - marketMillis);
+        realMillis += realStepMillis;
+        marketMillis += marketStepMillis;
+        stalledMillis += Math.max(0, realStepMillis - marketStepMillis);
     }
 
     /** Moves past the clock of a market's previous shard, so that none of that market's stamps lies in the future. */
@@ -42,6 +47,7 @@ public final class ShardClock {
         realMillis += jumpMillis;
         realOffsetMillis += jumpMillis;
         marketMillis = Math.max(marketMillis, source.marketMillis);
+        stalledMillis = Math.max(stalledMillis, source.stalledMillis);
         quoteVersion = Math.max(quoteVersion, source.quoteVersion);
     }
 
@@ -52,6 +58,7 @@ public final class ShardClock {
 
     public void issueQuoteVersion() {
         quoteVersion++;
+        lastTickMarketMillis = marketMillis;
         System.arraycopy(tickMillis, 0, tickMillis, 1, VALID_QUOTE_COUNT - 1);
         tickMillis[0] = realMillis;
     }
@@ -62,6 +69,15 @@ public final class ShardClock {
 
     public long getRealMillis() {
         return realMillis;
+    }
+
+    /** Returns the total real time in which market time stood still, as it does under a leader whose wall clock lags. */
+    public long getStalledMillis() {
+        return stalledMillis;
+    }
+
+    public long getMarketMillisSinceLastTick() {
+        return marketMillis - lastTickMarketMillis;
     }
 
     public long getQuoteVersion() {
@@ -86,6 +102,8 @@ public final class ShardClock {
         marketMillis = codec.transfer(marketMillis);
         realMillis = codec.transfer(realMillis);
         realOffsetMillis = codec.transfer(realOffsetMillis);
+        stalledMillis = codec.transfer(stalledMillis);
+        lastTickMarketMillis = codec.transfer(lastTickMarketMillis);
         quoteVersion = codec.transfer(quoteVersion);
         tickMillis = codec.transfer(tickMillis);
     }

@@ -1,0 +1,32 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.time.ShardClock;
+
+/** The number of orders that one kind of scan may still read in this tick. It keeps ticks short in a herd. */
+final class ScanBudget {
+    /** In each second, a shard may read about half of a typical book. */
+    private static final int ORDERS_PER_MARKET_AND_TICK = 48;
+    /** A small shard gets the budget of this many markets. */
+    private static final int MIN_MARKET_COUNT = 500;
+
+    private long remainingOrderCount;
+    private long reservedOrderCount;
+
+    /** The budget follows market time, so that a fast simulation allocates as well as a real-time market. */
+    void renew(int marketCount, long marketMillisSinceLastTick) {
+        remainingOrderCount = Math.max(1, marketMillisSinceLastTick / ShardClock.TICK_MILLIS)
+                * Math.max(marketCount, MIN_MARKET_COUNT)
+                * ORDERS_PER_MARKET_AND_TICK;
+        reservedOrderCount = remainingOrderCount * 2 / 3;
+    }
+
+    void consume(int orderCount) {
+        remainingOrderCount -= orderCount;
+    }
+
+    /** Routine scans leave most of the budget to the others. */
+    boolean allows(Urgency urgency) {
+        return urgency == Urgency.IMMEDIATE
+                || remainingOrderCount > (urgency == Urgency.ROUTINE ? reservedOrderCount : 0);
+    }
+}
