@@ -86,9 +86,8 @@ final class Crosser {
                         > orders.getMaxCost(order)) {
             return 0;
         }
-        int fill = book.readSchedule(order).findFirstEndingAfter(start);
-        if (schedule.isFull()
-                || (fill < schedule.size() && schedule.getStart(fill) < end && !schedule.givesRelief(fill))) {
+        book.readSchedule(order);
+        if (schedule.isFull() || schedule.getPeakWatts(start, end) > schedule.getReliefWatts(start)) {
             return 0;
         }
         book.workspace.homeBookings.load(book, order);

@@ -100,7 +100,10 @@ final class Matcher {
 
     private long computeMaxWatts(int order, int segment) {
         long headroom = Math.max(0, book.offers.getHeadroom(toRow(order, segment), orders.getLevel(order)));
-        return Math.min(homeBookings.getMaxWatts(segments.getSlot(segment)), segments.getHeldWatts(segment) + headroom);
+        long start = segments.getStart(segment);
+        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot(segment))
+                - schedule.getPeakWatts(start, start + segments.getSeconds(segment));
+        return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom);
     }
 
     private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh, long quoteVersion) {
@@ -152,12 +155,14 @@ final class Matcher {
         int fill = firstFill;
         long gapStart = start;
         for (; fill < schedule.size() && schedule.getStart(fill) < end; fill++) {
+            if (schedule.givesRelief(fill) && isOutside(fill, start, end)) {
+                // Its release may wait until the slot ends, so further power goes on top of it.
+                continue;
+            }
             if (gapStart < schedule.getStart(fill)) {
                 segments.add(slot, gapStart, schedule.getStart(fill), 0, cost);
             }
-            if (schedule.getStart(fill) >= start
-                    && schedule.getEnd(fill) <= end
-                    && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
+            if (!isOutside(fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
                 segments.add(slot, schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill), cost);
             }
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
@@ -166,6 +171,11 @@ final class Matcher {
             segments.add(slot, gapStart, end, 0, cost);
         }
         return fill;
+    }
+
+    /** Returns whether any part of {@code fill} lies outside {@code [start, end)}. */
+    private boolean isOutside(int fill, long start, long end) {
+        return schedule.getStart(fill) < start || schedule.getEnd(fill) > end;
     }
 
     /**
@@ -183,10 +193,10 @@ final class Matcher {
         for (int fill = schedule.findFirstEndingAfter(start);
                 fill < schedule.size() && schedule.getStart(fill) < end;
                 fill++) {
-            if (schedule.getStart(fill) < start || schedule.getEnd(fill) > end) {
+            if (!schedule.givesRelief(fill) && isOutside(fill, start, end)) {
                 return 0;
             }
-            neededWh += schedule.getSeconds(fill) < end - start ? 2 : 0;
+            neededWh += schedule.getSeconds(fill) != end - start ? 2 : 0;
         }
         int heldWatts = schedule.getPeakWatts(start, end);
         long completeWatts =

@@ -12,11 +12,15 @@ final class ReleasePlan {
     boolean compute(OrderTable orders, int order, Schedule schedule) {
         boolean releasing = false;
         long excessWh = (long) orders.getFilledWh(order) - orders.getEnergyWh(order);
+        int reliefFill = -1;
         for (int fill = 0; fill < schedule.size(); fill++) {
             boolean inWindow = !orders.isCancelled(order)
                     && schedule.getStart(fill) >= orders.getEarliestStart(order)
                     && schedule.getEnd(fill) <= orders.getDeadline(order);
-            keptWatts[fill] = inWindow ? Math.min(schedule.getWatts(fill), orders.getUsableWatts(order)) : 0;
+            boolean overlaps = reliefFill >= 0 && schedule.getStart(fill) < schedule.getEnd(reliefFill);
+            int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
+            reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
+            keptWatts[fill] = inWindow ? Math.min(schedule.getWatts(fill), maxWatts) : 0;
             if (keptWatts[fill] < schedule.getWatts(fill)) {
                 releasing = true;
                 excessWh -= getReleasedWh(schedule, fill);

@@ -51,9 +51,9 @@ final class Trader {
         oldReleasePending = orders.isReleasePending(order);
         orders.loadSchedule(order, schedule);
         long nowSecond = horizon.getTradingSecond();
-        for (int fill = 0; fill < schedule.size() && schedule.getEnd(fill) <= nowSecond; fill++) {
+        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < nowSecond; fill++) {
             int slot = horizon.getSlot(schedule.getStart(fill));
-            if (slot >= 0 && schedule.getEnd(fill) < horizon.getEndSecond(slot)) {
+            if (slot >= 0 && schedule.getEnd(fill) <= nowSecond && schedule.getEnd(fill) < horizon.getEndSecond(slot)) {
                 movePosition(order, slot, -schedule.getWatts(fill), false);
             }
         }

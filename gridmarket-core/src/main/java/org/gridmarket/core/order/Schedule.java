@@ -5,7 +5,8 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.state.ArrayColumn;
 
 /**
- * The firm fills of one order while they are read or changed, in time order and without overlap.
+ * The firm fills of one order while they are read or changed, ordered by start. Fills overlap in one case only: a
+ * fill that gives relief is the first of its slot, and part-slot fills may lie on top of it.
  *
  * <p>A fill is a positive, constant power over whole seconds inside one slot. Its energy is always power times duration
  * rounded toward zero, and a change trades the difference of that figure, so releasing a fill returns exactly its Wh.
@@ -84,18 +85,33 @@ public final class Schedule {
         return fill;
     }
 
-    /** Returns the highest power in {@code [startSecond, endSecond)}. */
-    public int getPeakWatts(long startSecond, long endSecond) {
-        int watts = 0;
-        for (int fill = findFirstEndingAfter(startSecond); fill < size && getStart(fill) < endSecond; fill++) {
-            watts = Math.max(watts, getWatts(fill));
-        }
-        return watts;
+    /** Returns the power of the fill that gives relief at {@code second}, or 0. */
+    public int getReliefWatts(long second) {
+        int fill = findFirstEndingAfter(second);
+        return fill < size && getStart(fill) <= second && givesRelief(fill) ? getWatts(fill) : 0;
     }
 
-    /** Returns the fill that starts at {@code startSecond}, after inserting it with no power if it is absent. */
+    /** Returns the highest power in {@code [startSecond, endSecond)}, which must lie inside one slot. */
+    public int getPeakWatts(long startSecond, long endSecond) {
+        int reliefWatts = 0;
+        int partSlotWatts = 0;
+        for (int fill = findFirstEndingAfter(startSecond); fill < size && getStart(fill) < endSecond; fill++) {
+            if (givesRelief(fill)) {
+                reliefWatts = getWatts(fill);
+            } else if (getEnd(fill) > startSecond) {
+                partSlotWatts = Math.max(partSlotWatts, getWatts(fill));
+            }
+        }
+        return reliefWatts + partSlotWatts;
+    }
+
+    /** Returns the first fill with exactly this interval, after inserting it with no power if it is absent. */
     public int findOrInsert(long startSecond, int seconds, boolean givesRelief) {
-        int fill = findFirstEndingAfter(startSecond);
+        int fill = 0;
+        while (fill < size
+                && (getStart(fill) < startSecond || (getStart(fill) == startSecond && getSeconds(fill) != seconds))) {
+            fill++;
+        }
         if (fill == size || getStart(fill) != startSecond) {
             System.arraycopy(cells, fill * STRIDE, cells, (fill + 1) * STRIDE, (size - fill) * STRIDE);
             size++;
@@ -119,15 +135,15 @@ public final class Schedule {
 
     /** Drops what lies before {@code second}: it is delivered and can no longer change. */
     public void dropBefore(long second) {
-        int droppedCount = findFirstEndingAfter(second);
-        if (droppedCount > 0) {
-            size -= droppedCount;
-            System.arraycopy(cells, droppedCount * STRIDE, cells, 0, size * STRIDE);
-        }
-        if (size > 0 && getStart(0) < second) {
-            int seconds = (int) (getEnd(0) - second);
-            setAmountAndDuration(0, prorateAmount(0, Units.computeEnergyWh(getWatts(0), seconds)), seconds);
-            cells[START_SECOND] = (int) second;
+        for (int fill = 0; fill < size && getStart(fill) < second; ) {
+            if (getEnd(fill) <= second) {
+                update(fill, 0, 0);
+            } else {
+                int seconds = (int) (getEnd(fill) - second);
+                setAmountAndDuration(
+                        fill, prorateAmount(fill, Units.computeEnergyWh(getWatts(fill), seconds)), seconds);
+                cells[fill++ * STRIDE + START_SECOND] = (int) second;
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
@@ -81,6 +82,25 @@ class NettingTest {
 
         assertThat(getImportAllowance(grid, "right")).isNotNegative();
         assertThat(grid.cancel("c").filledWh()).isZero();
+    }
+
+    @Test
+    void orderTakesMorePowerOnTopOfFillThatCannotBeReleased() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        grid.place("a", sell(2000));
+        grid.place("b", buy(7000).withPower(14_000));
+        long middleMillis = toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS;
+
+        assertThat(grid.amend("a", sell(9000).withWindow(middleMillis, toSlotMillis(2))))
+                .extracting(RecordedEvent::filledWh, RecordedEvent::pendingReleaseWh)
+                .containsExactly(3500L, 2000L);
+        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(14_000 - 10_000);
+
+        assertThat(grid.amend("a", sell(9000).withPower(6000)))
+                .extracting(RecordedEvent::filledWh, RecordedEvent::pendingReleaseWh)
+                .containsExactly(2500L, 0L);
+        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(14_000 - 6000);
+        grid.finishAudit();
     }
 
     @Test

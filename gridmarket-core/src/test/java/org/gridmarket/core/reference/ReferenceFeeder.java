@@ -112,8 +112,10 @@ final class ReferenceFeeder {
             long second = Math.max(Math.max(nowSecond, slot.startSecond), order.startMillis() / 1000);
             long endSecond = Math.min(slot.endSecond, order.endMillis() / 1000);
             for (Fill fill : listFills(deviceId)) {
-                addEmptyFill(deviceId, order.side(), slot, second, Math.min(endSecond, fill.startSecond));
-                second = Math.max(second, fill.endSecond);
+                if (isInWindow(fill, order)) {
+                    addEmptyFill(deviceId, order.side(), slot, second, Math.min(endSecond, fill.startSecond));
+                    second = Math.max(second, fill.endSecond);
+                }
             }
             addEmptyFill(deviceId, order.side(), slot, second, endSecond);
         }
@@ -137,7 +139,11 @@ final class ReferenceFeeder {
     }
 
     private void raiseFill(Fill fill, TestOrder order) {
-        long maxWatts = Math.min(order.watts(), fill.watts + computeHeadroomWatts(fill.slot, order));
+        long pendingWatts = listFills(fill.deviceId).stream()
+                .filter(other -> other.slot == fill.slot && !isInWindow(other, order))
+                .mapToLong(other -> other.watts)
+                .sum();
+        long maxWatts = Math.min(order.watts() - pendingWatts, fill.watts + computeHeadroomWatts(fill.slot, order));
         long maxWh =
                 Math.min(fill.toEnergyWh(maxWatts), fill.getEnergyWh() + order.energyWh() - sumFilledWh(fill.deviceId));
         long maxCost = order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
