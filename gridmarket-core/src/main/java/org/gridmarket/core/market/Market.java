@@ -109,11 +109,14 @@ final class Market {
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
         saveForSnapshot();
-        wake(); }
+        wake();
+    }
 
-void wake() { wakeMillis = 0; }
+    void wake() {
+        wakeMillis = 0;
+    }
 
-void saveForSnapshot() {
+    void saveForSnapshot() {
         if (snapshotPending) {
             context.writeToSnapshot(this);
         }

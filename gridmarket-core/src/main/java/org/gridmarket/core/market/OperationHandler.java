@@ -33,7 +33,9 @@ final class OperationHandler {
             addMarket(addMarket);
         } else {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
-            market.saveForSnapshot(); applyToMarket(market, operation); market.wake();
+            market.saveForSnapshot();
+            applyToMarket(market, operation);
+            market.wake();
         }
     }
 

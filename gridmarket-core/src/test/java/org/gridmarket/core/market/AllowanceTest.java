@@ -13,6 +13,8 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AllowanceTest {
+    @Test
+    void feederWithLongQueueReportsWhileMarketTimeStandsStill() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000).build();
+        for (int index = 0; index < 30; index++) {
+            grid.submit("a", Action.PLACE, "order-" + index, buy(1000).withLimitPrice(0), Command.NO_QUOTE);
+        }
+        grid.runPriceRounds();
+
+        grid.place("b", buy(5000));
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("b").filledWh()).isEqualTo(5000);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void tightestLevelBindsAtAnyDepthInBothDirections(int levelCount) {
