@@ -95,9 +95,14 @@ public final class Boundary {
         return Math.min(getTarget(row), capacity.getWatts(row));
     }
 
+    /** Returns whether curtailments wait for each other at an ancestor, and so need all the headroom of {@code row}. */
+    public boolean isAncestorDeadlocked(int row) {
+        return (link.getIncoming(row, Signal.TERMS) & Signal.DEADLOCKED) != 0;
+    }
+
     /** Returns the exposure up to which the market may sell or grant. */
     public long getTradingLimit(int row) {
-        if (recoveryPhase != RecoveryPhase.NONE) {
+        if (recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row)) {
             return -Limits.MAX_FLEXIBLE_WATTS;
         }
         return Math.min(getAllowance(row), getBudget(row));
@@ -109,6 +114,13 @@ public final class Boundary {
             return -Limits.MAX_FLEXIBLE_WATTS;
         }
         return Math.min(getAllowance(row), Math.max(0, capacity.getWatts(row)));
+    }
+
+    /** Returns the safe limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
+    public long getDeadlockLimit(int row) {
+        return recoveryPhase == RecoveryPhase.NONE
+                ? Math.max(getSafeLimit(row), Math.min(getAllowance(row), capacity.getRetainedWatts(row)))
+                : getSafeLimit(row);
     }
 
     /** Returns the flow above which the market must curtail now, which is never negative. */

@@ -21,12 +21,20 @@ import org.gridmarket.core.time.Horizon;
  * in summaries and comes back in a signal once it is reserved.
  */
 public final class Capacity {
+    /** The headroom, in both directions together, with which netted flows are curtailed in turns at a useful rate. */
+    public static final int CURTAILMENT_STEP_WATTS = 1000;
+
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
 
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table watts;
+    private final Table retainedWatts;
+
+    /** Whether any row has retained capacity. A grant from it is an excess, although no capacity has fallen. */
+    private boolean retaining;
+
     private long[] dailyWh = new long[2];
     private long marginWatts;
     private Forecast requestedForecast = Forecast.EMPTY;
@@ -42,18 +50,27 @@ public final class Capacity {
     private long reservedForecastVersion;
     private long excessSinceMillis = NO_EXCESS;
 
-    /** Whether a capacity has fallen since everything last fitted; only then can there be an excess. */
+    /** Whether a capacity has fallen since everything last fitted. */
     private boolean checkDue;
 
     public Capacity(NetworkNode node, Horizon horizon) {
         this.horizon = horizon;
         limits = new LimitSchedule(node);
         watts = new Table(horizon.getRowCount(), 1);
+        retainedWatts = new Table(horizon.getRowCount(), 1);
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
     public int getWatts(int row) {
         return watts.get(row, 0);
+    }
+
+    /**
+     * Returns up to one curtailment step of the capacity that {@code row} had before a pending change took it below that
+     * step. Without it, a change could remove the headroom that its own curtailments need.
+     */
+    public int getRetainedWatts(int row) {
+        return retainedWatts.get(row, 0);
     }
 
     /** Returns the lowest limit over what remains of the row's slot. */
@@ -138,11 +155,20 @@ public final class Capacity {
             int newWatts = (int) IntegerMath.clamp(headroom, -Limits.MAX_FLEXIBLE_WATTS, Limits.MAX_FLEXIBLE_WATTS);
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
+                retainStep(row, newWatts);
                 watts.set(row, 0, newWatts);
                 onChange.accept(row);
             }
         }
         computeDailyWh();
+    }
+
+    private void retainStep(int row, int newWatts) {
+        int stepWatts = Math.min(getWatts(row), CURTAILMENT_STEP_WATTS);
+        if (stepWatts > Math.max(newWatts, getRetainedWatts(row))) {
+            retainedWatts.set(row, 0, stepWatts);
+            retaining = true;
+        }
     }
 
     private void computeDailyWh() {
@@ -167,7 +193,7 @@ public final class Capacity {
     /** Returns the most by which {@code exposure} exceeds the capacity of a row that can still change. */
     public long computeExcessWatts(IntToLongFunction exposure) {
         long excessWatts = 0;
-        for (int row = horizon.getFirstTradingRow(); checkDue && row < horizon.getRowCount(); row++) {
+        for (int row = horizon.getFirstTradingRow(); (checkDue || retaining) && row < horizon.getRowCount(); row++) {
             excessWatts = Math.max(excessWatts, exposure.applyAsLong(row) - Math.max(0, getWatts(row)));
         }
         return excessWatts;
@@ -177,14 +203,22 @@ public final class Capacity {
      * Makes pending changes effective where it can, and returns whether it did.
      *
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
+     * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
      */
-    public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion) {
+    public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion, boolean hasExcessBelow) {
         checkDue = computeExcessWatts(exposure) > 0;
         if (checkDue) {
             excessSinceMillis = Math.min(excessSinceMillis, horizon.getClock().getRealMillis());
             return false;
         }
         excessSinceMillis = NO_EXCESS;
+        if (retaining && hasExcessBelow) {
+            return false;
+        }
+        for (int row = 0; retaining && row < horizon.getRowCount(); row++) {
+            retainedWatts.set(row, 0, 0);
+        }
+        retaining = false;
         reservedForecastVersion = ancestorsReservedVersion;
         if (effectiveVersion == requestedVersion || reservedForecastVersion < ownForecastVersion) {
             return false;
@@ -207,6 +241,7 @@ public final class Capacity {
 
     void closeSlot() {
         watts.shiftRows(Horizon.ROWS_PER_SLOT);
+        retainedWatts.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
     int prefetch() {
@@ -216,6 +251,8 @@ public final class Capacity {
     public void transfer(Codec codec) {
         limits.transfer(codec);
         watts.transfer(codec);
+        retainedWatts.transfer(codec);
+        retaining = codec.transfer(retaining);
         dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
         requestedForecast = requestedForecast.transfer(codec);

@@ -10,13 +10,16 @@ public final class Signal {
 
     public static final int ENERGY_PRICE = 3;
 
-    /** The result of {@link #packTerms}, with {@link #MANDATORY}. It is 0 until the slot opens. */
+    /** The result of {@link #packTerms}, with the flags below. It is 0 until the slot opens. */
     public static final int TERMS = 4;
 
     static final int COLUMN_COUNT = 5;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
+
+    /** The flag in {@link #TERMS} that stops all sales and curtails part-slot fills, because an ancestor is deadlocked. */
+    public static final int DEADLOCKED = 4;
 
     private static final int OPEN = 1;
 

@@ -37,8 +37,11 @@ public final class Summary {
     /** The headroom that fills take. */
     public static final int POSITION = MEAN_WATTS + 1;
 
+    /** The number of markets in the subtree at which the slot's curtailments wait for each other. */
+    public static final int DEADLOCK_COUNT = POSITION + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = POSITION + 1;
+    public static final int RELEASED = DEADLOCK_COUNT + 1;
 
     static final int COLUMN_COUNT = RELEASED + 2;
 
@@ -48,19 +51,22 @@ public final class Summary {
     public static final class Header {
         public static final int FORECAST_VERSION = 0;
 
-        /** The subtree has closed every slot that starts before this second. */
-        public static final int FINAL_SECOND = 1;
+        /** 1 while any market in the subtree has promised more than its capacity. */
+        public static final int HAS_EXCESS = 1;
 
-        public static final int DEVICE_COUNT = 2;
-        public static final int LIVE_ORDER_COUNT = 3;
-        public static final int QUEUED_ORDER_COUNT = 4;
-        public static final int CHARGED = 5;
-        public static final int PAID_TO_DEVICES = 6;
-        public static final int PAID_TO_SUPPLY = 7;
-        public static final int RENT = 8;
+        /** The subtree has closed every slot that starts before this second. */
+        public static final int FINAL_SECOND = 2;
+
+        public static final int DEVICE_COUNT = 3;
+        public static final int LIVE_ORDER_COUNT = 4;
+        public static final int QUEUED_ORDER_COUNT = 5;
+        public static final int CHARGED = 6;
+        public static final int PAID_TO_DEVICES = 7;
+        public static final int PAID_TO_SUPPLY = 8;
+        public static final int RENT = 9;
 
         /** By direction, the daily energy that is typical of the enrolled devices. */
-        public static final int TYPICAL_DAILY_WH = 9;
+        public static final int TYPICAL_DAILY_WH = 10;
 
         /** By {@link #toGroup group}, the decayed demand. */
         public static final int DEMAND_WH = TYPICAL_DAILY_WH + 2;

@@ -61,7 +61,7 @@ final class Curtailer {
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
     void checkRow(int row) {
-        due |= getOwnExcessWatts(row) > 0;
+        due |= getOwnExcessWatts(row) > 0 || book.boundary.isAncestorDeadlocked(row);
     }
 
     private long getOwnExcessWatts(int row) {
@@ -77,6 +77,9 @@ final class Curtailer {
         int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
         if (row < horizon.getFirstTradingRow()) {
             return 0;
+        }
+        if (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row)) {
+            return schedule.getWatts(fill);
         }
         return schedule.givesRelief(fill) || !blocked
                 ? getOwnExcessWatts(row)

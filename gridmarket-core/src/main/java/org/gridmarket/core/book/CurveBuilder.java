@@ -86,6 +86,8 @@ final class CurveBuilder {
         for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
                 slots.set(slot);
+                // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
+                book.offers.markImproved(slot, slot + 1);
             }
         }
         return slots;

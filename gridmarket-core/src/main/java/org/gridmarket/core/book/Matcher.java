@@ -100,10 +100,13 @@ final class Matcher {
 
     private long computeMaxWatts(int order, int segment) {
         long headroom = Math.max(0, book.offers.getHeadroom(toRow(order, segment), orders.getLevel(order)));
-        long start = segments.getStart(segment);
-        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot(segment))
-                - schedule.getPeakWatts(start, start + segments.getSeconds(segment));
+        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot(segment)) - getPeakWatts(segment);
         return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom);
+    }
+
+    private int getPeakWatts(int segment) {
+        return schedule.getPeakWatts(
+                segments.getStart(segment), segments.getStart(segment) + segments.getSeconds(segment));
     }
 
     private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh, long quoteVersion) {
@@ -201,7 +204,22 @@ final class Matcher {
         int heldWatts = schedule.getPeakWatts(start, end);
         long completeWatts =
                 Units.computePowerWatts(Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
-        return Math.max(0, Math.min(completeWatts, homeBookings.getMaxWatts(slot)) - heldWatts);
+        int lowestWatts =
+                neededWh == orders.getUnfilledWh(order) ? heldWatts : findLowestWatts(slot, start, end, heldWatts);
+        return Math.max(0, Math.min(completeWatts - heldWatts, homeBookings.getMaxWatts(slot) - lowestWatts));
+    }
+
+    /** Returns the order's lowest power in a segment of {@code [start, end)} that is long enough for a request. */
+    private int findLowestWatts(int slot, long start, long end, int peakWatts) {
+        segments.clear();
+        collectSlotSegments(slot, start, end, 0, 0);
+        int watts = peakWatts;
+        for (int segment = 0; segment < segments.size(); segment++) {
+            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
+                watts = Math.min(watts, getPeakWatts(segment));
+            }
+        }
+        return watts;
     }
 
     /**

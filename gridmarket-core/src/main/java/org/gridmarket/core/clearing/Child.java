@@ -16,6 +16,7 @@ final class Child {
     private long forecastVersion;
 
     private long coveringVersion;
+    private boolean grantsDeferred;
 
     Child(String id, Horizon horizon) {
         link = Link.createToChild(id, horizon);
@@ -32,6 +33,18 @@ final class Child {
     /** Returns granted minus the releases that have arrived, which is never below what the child believes it holds. */
     long getAllowance(int row) {
         return link.getOutgoingLong(row, Signal.GRANTED) - link.getIncomingLong(row, Summary.RELEASED);
+    }
+
+    /** Records that a grant was withheld because the summary is stale. */
+    void deferGrants() {
+        grantsDeferred = true;
+    }
+
+    /** Returns whether withheld grants can now be made. A handoff can make the link fresh without a summary. */
+    boolean pollDeferredGrants() {
+        boolean due = grantsDeferred && link.isFresh();
+        grantsDeferred &= !due;
+        return due;
     }
 
     int getTarget(int row) {
@@ -57,7 +70,16 @@ final class Child {
 
     /** Returns whether the child has been ordered to curtail, or has a curtailment that waits for a grant. */
     boolean isCurtailing(int row) {
-        return isTargetMandatory(row) || getSummary(row, Summary.FLOOR) > getAllowance(row);
+        return isTargetMandatory(row) || hasWaitingCurtailment(row);
+    }
+
+    /** Returns whether a curtailment in the opposite direction waits for a grant in {@code row}. */
+    boolean hasWaitingCurtailment(int row) {
+        return getSummary(row, Summary.FLOOR) > getAllowance(row);
+    }
+
+    boolean isDeadlocked(int row) {
+        return getSummary(row, Summary.DEADLOCK_COUNT) > 0;
     }
 
     void addQueueTo(RankHistogram histogram, int row) {
@@ -94,5 +116,6 @@ final class Child {
         link.transfer(codec);
         forecastVersion = codec.transfer(forecastVersion);
         coveringVersion = codec.transfer(coveringVersion);
+        grantsDeferred = codec.transfer(grantsDeferred);
     }
 }

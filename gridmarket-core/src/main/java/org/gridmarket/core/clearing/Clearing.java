@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
@@ -41,6 +42,7 @@ public final class Clearing implements Allocator {
     private Child[] children = new Child[0];
     private TargetPlanner planner;
     private Escrow escrow;
+    private DeadlockDetector deadlocks;
 
     private final BitSet rowsToReport = new BitSet();
     private final RowSchedule schedule;
@@ -59,6 +61,7 @@ public final class Clearing implements Allocator {
         schedule = new RowSchedule(horizon.getRowCount());
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
+        deadlocks = new DeadlockDetector(boundary, children, sums);
     }
 
     public void addChildren(List<String> childIds) {
@@ -66,6 +69,7 @@ public final class Clearing implements Allocator {
         children = childrenById.values().toArray(Child[]::new);
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
+        deadlocks = new DeadlockDetector(boundary, children, sums);
     }
 
     public List<String> listChildIds() {
@@ -95,16 +99,22 @@ public final class Clearing implements Allocator {
         return !forecastChanged;
     }
 
+    /** Returns whether any descendant has promised more than its capacity. */
+    public boolean hasExcessBelow() {
+        for (Child child : children) {
+            if (child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public void receiveSummary(Link link, Update update) {
-        boolean wasFresh = link.isFresh();
+
         Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
         RowChange change = new RowChange(child);
         link.receive(update, change::removeOldRow, change::addNewRow);
-        if (!wasFresh && link.isFresh()) {
-            for (int row = 0; row < horizon.getRowCount(); row++) {
-                schedule.requestGrants(row);
-            }
-        }
+
         headerChanged = true;
         forecastChanged |= update.hasForecast();
     }
@@ -187,6 +197,13 @@ public final class Clearing implements Allocator {
     @Override
     public void report() {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
+            // A change in one row can start or end the deadlock of both.
+            if (boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0 || deadlocks.isSubtreeDeadlocked(row)) {
+                invalidate(row);
+                invalidate(Horizon.toOppositeRow(row));
+            }
+        }
+        for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
         }
         rowsToReport.clear();
@@ -203,11 +220,13 @@ public final class Clearing implements Allocator {
         if (boundary.isOpen(row) && hasOutdatedTerms(row)) {
             schedule.requestClearing(row);
         }
+        sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
         capFloor(row);
         sum.applyCapacity(boundary, row);
         if (reviewing
                 || horizon.isRanked(Horizon.toSlot(row))
                 || sums.hasPendingRelease(row)
+                || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
                 || sum.passesDeadband(boundary, row)) {
             planner.collectQueues(row, sum);
             sum.writeSummary(boundary.getLink(), row);
@@ -227,7 +246,9 @@ public final class Clearing implements Allocator {
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
     private void capFloor(int row) {
         long floor = sum.get(Summary.FLOOR);
-        long capacityWatts = Math.max(0, boundary.getCapacity().getWatts(row));
+        Capacity capacity = boundary.getCapacity();
+        long capacityWatts = Math.max(
+                capacity.getWatts(row), sum.get(Summary.DEADLOCK_COUNT) > 0 ? capacity.getRetainedWatts(row) : 0);
         if (floor > capacityWatts) {
             long committedWatts = Math.max(getExposure(row), sum.get(Summary.POSITION));
             sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
@@ -252,6 +273,11 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
+        for (Child child : children) {
+            if (child.pollDeferredGrants()) {
+                schedule.requestAllGrants();
+            }
+        }
         if (hasAllForecasts()) {
             schedule.runRequests(this::clearRow, this::grantRow);
         }
@@ -273,10 +299,12 @@ public final class Clearing implements Allocator {
         recordScarcity(row);
         int terms = computeTerms(row);
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
-        boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit;
+        boolean curtailing =
+                sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
         long budget = boundary.getBudget(row);
-        long[] targets =
-                curtailing ? planner.planCurtailment(row, curtailmentLimit) : planner.planTargets(row, sum, budget);
+        long[] targets = curtailing
+                ? planner.planCurtailment(row, sum, curtailmentLimit)
+                : planner.planTargets(row, sum, budget);
         if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
@@ -284,13 +312,23 @@ public final class Clearing implements Allocator {
             Link link = children[index].getLink();
             link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
             link.setOutgoing(row, Signal.ENERGY_PRICE, boundary.getEnergyPrice(row));
-            link.setOutgoing(row, Signal.TERMS, curtailing && targets[index] >= 0 ? terms | Signal.MANDATORY : terms);
+            link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
         }
+    }
+
+    /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
+    private boolean isCurtailmentUnfinished(int row, long limit) {
+        for (Child child : children) {
+            if (child.isTargetMandatory(row)) {
+                return getExposure(row) > limit;
+            }
+        }
+        return false;
     }
 
     private void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row);
+            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
         }
     }
 
@@ -318,8 +356,9 @@ public final class Clearing implements Allocator {
         boolean binding = rentLevel > 0
                 ? rentLevel > boundary.getRentLevel(row)
                 : openLevelCount < boundary.getOpenLevelCount(row);
-        return Signal.packTerms(
+        int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+        return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */

@@ -33,14 +33,15 @@ final class Escrow {
      * Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first, even
      * above a mandatory target: the cut to that target may itself wait for this curtailment.
      */
-    void grant(int row) {
-        if (grantUpTo(row, true, boundary.getSafeLimit(row))) {
-            grantUpTo(row, false, boundary.getTradingLimit(row));
+    void grant(int row, boolean deadlocked) {
+        long safeLimit = deadlocked ? boundary.getDeadlockLimit(row) : boundary.getSafeLimit(row);
+        if (grantUpTo(row, true, safeLimit, safeLimit)) {
+            grantUpTo(row, false, boundary.getTradingLimit(row), safeLimit);
         }
     }
 
     /** Grants while the allowances sum to at most {@code limit}, and returns whether any was below its target. */
-    private boolean grantUpTo(int row, boolean floorsOnly, long limit) {
+    private boolean grantUpTo(int row, boolean floorsOnly, long limit, long safeLimit) {
         boolean belowTarget = false;
         boolean requested = false;
         for (int index = 0; index < children.length; index++) {
@@ -52,16 +53,18 @@ final class Escrow {
             if (goal > allowances[index] && child.getLink().isFresh()) {
                 requests[index] = goal;
                 requested = true;
+            } else if (goal > allowances[index]) {
+                child.deferGrants();
             }
         }
         if (requested) {
             Apportionment.interpolate(allowances, requests, limit);
-            commitGrants(row);
+            commitGrants(row, safeLimit);
         }
         return belowTarget;
     }
 
-    private void commitGrants(int row) {
+    private void commitGrants(int row, long safeLimit) {
         boolean granted = false;
         long totalWatts = 0;
         for (int index = 0; index < children.length; index++) {
@@ -72,9 +75,9 @@ final class Escrow {
             }
             totalWatts += children[index].getAllowance(row);
         }
-        if (granted && totalWatts > boundary.getSafeLimit(row)) {
+        if (granted && totalWatts > safeLimit) {
             throw new IllegalStateException("grants in row " + row + " total " + totalWatts
-                    + " W, above the safe limit of " + boundary.getSafeLimit(row) + " W");
+                    + " W, above the safe limit of " + safeLimit + " W");
         }
     }
 }

@@ -34,6 +34,10 @@ final class RowSchedule {
         rowsToGrant.set(row);
     }
 
+    void requestAllGrants() {
+        rowsToGrant.set(0, rowCount);
+    }
+
     void markDrifted(int row) {
         driftedRows.set(row);
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
@@ -101,13 +102,32 @@ final class TargetPlanner {
                 && to - from <= Math.max(MIN_DEADBAND_WATTS, from * deadbandPermille / IntegerMath.PERMILLE);
     }
 
-    /** Returns mandatory targets that cut the children's floors to {@code limit}: bronze first, then silver, then gold. */
-    long[] planCurtailment(int row, long limit) {
+    /**
+     * Returns mandatory targets that cut the children's floors to {@code limit}: bronze first, then silver, then gold. A
+     * deadlocked child can cut nothing until it gets a grant, so its siblings make room for its whole floor.
+     */
+    long[] planCurtailment(int row, Curve sum, long limit) {
+        cutFloors(row, limit, false);
+        if (sum.get(Summary.DEADLOCK_COUNT) > 0) {
+            long[] rankedTargets = targets.clone();
+            cutFloors(row, limit, true);
+            Arrays.setAll(targets, index -> Math.min(targets[index], rankedTargets[index]));
+        }
+        return targets;
+    }
+
+    private void cutFloors(int row, long limit, boolean skipDeadlocked) {
         for (int cutLevelCount = 1; cutLevelCount <= Summary.SERVICE_LEVEL_COUNT; cutLevelCount++) {
             long totalWatts = 0;
             for (int index = 0; index < children.length; index++) {
-                upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);
-                targets[index] = computeCurtailedFloor(children[index], row, cutLevelCount);
+                Child child = children[index];
+                if (skipDeadlocked && child.isDeadlocked(row) && child.hasWaitingCurtailment(row)) {
+                    upperBounds[index] = child.getSummary(row, Summary.FLOOR);
+                    targets[index] = upperBounds[index];
+                } else {
+                    upperBounds[index] = computeCurtailedFloor(child, row, cutLevelCount - 1);
+                    targets[index] = computeCurtailedFloor(child, row, cutLevelCount);
+                }
                 totalWatts += targets[index];
             }
             if (totalWatts <= limit) {
@@ -115,7 +135,6 @@ final class TargetPlanner {
             }
         }
         Apportionment.interpolate(targets, upperBounds, limit);
-        return targets;
     }
 
     private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {

@@ -237,9 +237,11 @@ final class Market {
                 ? capacity.getForecastVersion()
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
-        if (capacity.confirmChanges(allocator::getExposure, reservedVersion)) {
+        boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
+        if (capacity.confirmChanges(allocator::getExposure, reservedVersion, hasExcessBelow)) {
             applyForecastChange();
         }
+        link.setOutgoingHeader(Summary.Header.HAS_EXCESS, hasExcessBelow || capacity.hasExcess() ? 1 : 0);
         // Curtailment starts and stops with time alone, which no row's input shows.
         for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
             allocator.invalidate(row);

@@ -121,6 +121,68 @@ class CapacityChangeTest {
         grid.finishAudit();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void changeThatRemovesAllHeadroomWaitsForCurtailmentsBelow(int shardCount) {
+        TestGrid grid = createBalancedTree(shardCount);
+
+        grid.setLimits("right", 40_000, 4000);
+        grid.setLimits("substation", 0, 0);
+        grid.runTicks(60);
+
+        assertThat(grid.listMarketIds())
+                .noneMatch(id -> grid.getChangeStatus(id).isPending());
+        assertThat(grid.getFlowWatts("right", 1)).isBetween(-4000L, 0L);
+        grid.finishAudit();
+    }
+
+    @Test
+    void nettedFlowStaysFirmWhileEffectiveLimitsAllowNoStep() {
+        TestGrid grid = createBalancedTree(4);
+        grid.setLimits("substation", 0, 0);
+        grid.runPriceRounds();
+
+        grid.setLimits("right", 40_000, 4000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("right").excessWatts()).isEqualTo(6000);
+
+        grid.setLimits("substation", 1000, 0);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("right").isPending()).isFalse();
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void partSlotFillsYieldToCurtailmentsThatWaitForEachOther(int shardCount) {
+        TestGrid grid = createBalancedTree(shardCount);
+        grid.place("e", buy(5000).withLevel(ServiceLevel.GOLD).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.place("f", sell(5000).withLevel(ServiceLevel.GOLD).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.runPriceRounds();
+
+        grid.setLimits("right", 40_000, 4000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("right").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(-4000);
+        grid.finishAudit();
+    }
+
+    /** Returns a 10 kW substation with 10 kW bought on the left, 10 kW sold on the right, and a third, idle feeder. */
+    private static TestGrid createBalancedTree(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000)
+                .addNode("third", "substation", 40_000)
+                .addDevices("third", "e", "f")
+                .assignShards(shardCount)
+                .build();
+        grid.place("a", buy(5000));
+        grid.place("c", sell(5000));
+        grid.runPriceRounds();
+        return grid;
+    }
+
     @Test
     void deratingStaysPendingAndNamesTheUnreachableChild() {
         TestGrid grid = createFullTree(4);

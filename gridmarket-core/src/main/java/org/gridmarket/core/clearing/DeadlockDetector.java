@@ -1,0 +1,47 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Finds the slots in which curtailments below a parent wait for each other.
+ *
+ * <p>Curtailing a buy needs export headroom, and curtailing a sell needs import headroom. Two markets cannot commit
+ * atomically, so flows that net against each other are curtailed in turns, each as large as the headroom of both
+ * directions together. With almost none, the slot is <i>deadlocked</i>.
+ */
+final class DeadlockDetector {
+    private final Boundary boundary;
+    private final Child[] children;
+    private final CurveSums sums;
+
+    DeadlockDetector(Boundary boundary, Child[] children, CurveSums sums) {
+        this.boundary = boundary;
+        this.children = children;
+        this.sums = sums;
+    }
+
+    /** Returns whether the slot of {@code row} is deadlocked at this market. */
+    boolean isDeadlocked(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return getHeadroomWatts(row) + getHeadroomWatts(oppositeRow) < Capacity.CURTAILMENT_STEP_WATTS
+                && hasWaitingCurtailment(row)
+                && hasWaitingCurtailment(oppositeRow);
+    }
+
+    /** Returns whether the slot of {@code row} is deadlocked at this market or at a descendant. */
+    boolean isSubtreeDeadlocked(int row) {
+        return sums.get(row, Summary.DEADLOCK_COUNT) > 0 || isDeadlocked(row);
+    }
+
+    private long getHeadroomWatts(int row) {
+        return boundary.getSafeLimit(row) - sums.get(row, Summary.POSITION);
+    }
+
+    private boolean hasWaitingCurtailment(int row) {
+        return Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row));
+    }
+}
