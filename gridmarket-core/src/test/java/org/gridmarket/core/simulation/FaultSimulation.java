@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import java.util.Set;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
@@ -25,8 +24,8 @@ final class FaultSimulation {
         return grid;
     }
 
-    /** Returns the limitations that the run ended in, or throws at the first violation of an {@link Invariant}. */
-    Set<KnownLimitation> runSteps() {
+    /** Throws at the first violation of an {@link Invariant}. */
+    void runSteps() {
         grid.getNetwork().setPolicy(faults);
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();
@@ -34,10 +33,9 @@ final class FaultSimulation {
         }
         faults.healFaults();
         ProgressChecker progress = new ProgressChecker(grid);
-        Set<KnownLimitation> limitations = progress.awaitProgress();
+        progress.awaitProgress();
         progress.checkCutOffFeeders();
         grid.finishAudit();
-        return limitations;
     }
 
     private void runStep() {

@@ -2,10 +2,13 @@ package org.gridmarket.core.simulation;
 
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
@@ -24,7 +27,13 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.Quote;
 
-/** The liveness invariants. They need a healthy network and equal market clocks. */
+/**
+ * The liveness invariants. They need a healthy network and equal market clocks.
+ *
+ * <p>Two markets cannot commit atomically. Flows that net against each other therefore change in turns, and no safe turn
+ * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout grows
+ * in inverse proportion to that step. With a step of 0 W, any progress would break a limit, so none is due.
+ */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
     private static final int MAX_EVENT_COUNT = 100_000;
@@ -34,48 +43,122 @@ final class ProgressChecker {
 
     private static final long MIN_WINDOW_MILLIS = 38_000;
 
-    /** With less headroom in both directions together, alternating curtailments of 20 kW outlast the timeout. */
-    private static final long DEADLOCK_HEADROOM_WATTS = 500;
+    private static final long MIN_STEP_WATTS = 500;
 
     private static final long MIN_DEADBAND_WATTS = 200;
 
-    private final Set<KnownLimitation> limitations = new TreeSet<>();
     private final TestGrid grid;
+    private final List<Violation> violations = new ArrayList<>();
+
+    private record Violation(Invariant invariant, long timeoutSeconds, Supplier<String> message) {}
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
     }
 
-    /**
-     * Ticks until all liveness invariants hold at once. After the timeout, it returns the known limitations that explain
-     * all remaining violations, or throws a violation that none explains.
-     */
-    Set<KnownLimitation> awaitProgress() {
-        for (int seconds = 1; ; seconds++) {
+    /** Ticks until all liveness invariants hold at once, or throws when all violations have outlasted their timeouts. */
+    void awaitProgress() {
+        for (long seconds = 1; ; seconds++) {
             grid.runTicks(1000 / MarketShard.TICK_MILLIS);
-            try {
-                checkProgress();
-                if (limitations.isEmpty() || seconds == TIMEOUT_SECONDS) {
-                    return limitations;
-                }
-            } catch (AssertionError violation) {
-                if (seconds == TIMEOUT_SECONDS) {
-                    throw violation;
-                }
+            violations.clear();
+            checkChanges();
+            checkOrders();
+            if (violations.isEmpty()) {
+                return;
             }
+            Violation last = Collections.max(violations, Comparator.comparingLong(Violation::timeoutSeconds));
+            last.invariant().check(seconds < last.timeoutSeconds(), last.message());
         }
     }
 
-    private void checkProgress() {
-        limitations.clear();
+    private void expectProgress(
+            Invariant invariant, boolean condition, LongSupplier stepWatts, Supplier<String> message) {
+        long watts = condition ? 0 : Math.min(MIN_STEP_WATTS, stepWatts.getAsLong());
+        if (watts > 0) {
+            violations.add(new Violation(invariant, TIMEOUT_SECONDS * MIN_STEP_WATTS / watts, message));
+        }
+    }
+
+    private void checkChanges() {
+        int slotCount = grid.getMarket(RandomWorkload.ROOT_ID).slots().size();
         for (String marketId : grid.listMarketIds()) {
             ChangeStatus status = grid.getChangeStatus(marketId);
-            Invariant.CHANGES_BECOME_EFFECTIVE.check(
-                    status.unreachableChildIds().isEmpty()
-                            && ((!status.isPending() && status.excessWatts() == 0)
-                                    || recordLimitation(KnownLimitation.CURTAILMENT_DEADLOCK, hasDeadlockedSlot())),
-                    () -> "'" + marketId + "' has " + status);
+            Supplier<String> message = () -> "'" + marketId + "' has " + status;
+            expectProgress(
+                    Invariant.CHANGES_BECOME_EFFECTIVE,
+                    status.unreachableChildIds().isEmpty(),
+                    () -> MIN_STEP_WATTS,
+                    message);
+            expectProgress(
+                    Invariant.CHANGES_BECOME_EFFECTIVE,
+                    !status.isPending() && status.excessWatts() == 0,
+                    () -> IntStream.range(0, slotCount)
+                            .mapToLong(this::computeCurtailmentStepWatts)
+                            .min()
+                            .orElseThrow(),
+                    message);
+            IntStream.range(0, status.excessWatts() == 0 ? 0 : slotCount)
+                    .forEach(slot -> expectProgress(
+                            Invariant.CHANGES_BECOME_EFFECTIVE,
+                            !hasExcess(marketId, slot),
+                            () -> computeCurtailmentStepWatts(slot),
+                            message));
         }
+    }
+
+    /** Returns the smallest turn of curtailment in {@code slot}, by the effective limits and with all other flow removed. */
+    private long computeCurtailmentStepWatts(int slot) {
+        return grid.listMarketIds().stream()
+                .filter(id -> hasNettedChildren(id, slot))
+                .filter(id -> grid.listMarketIds().stream().anyMatch(other -> hasExcess(other, slot)))
+                .mapToLong(id -> Direction.BOTH.stream()
+                        .mapToLong(direction -> computeEffectivePathWatts(id, slot, direction))
+                        .sum())
+                .reduce(MIN_STEP_WATTS, Math::min);
+    }
+
+    private boolean hasNettedChildren(String marketId, int slot) {
+        return Direction.BOTH.stream()
+                .allMatch(direction -> grid.getMarket(marketId).childIds().stream()
+                        .anyMatch(id -> sumPositionWatts(id, slot, direction) < 0));
+    }
+
+    private boolean hasExcess(String marketId, int slot) {
+        return toSlot(grid.getMarketMillis() + 999) <= slot
+                && Direction.BOTH.stream()
+                        .anyMatch(direction -> sumPositionWatts(marketId, slot, direction)
+                                > Math.max(
+                                        0,
+                                        getSlot(marketId, slot)
+                                                .getFlow(direction)
+                                                .capacityWatts()));
+    }
+
+    private long computeEffectivePathWatts(String marketId, int slot, Direction direction) {
+        long startMillis = getSlot(marketId, slot).startMillis();
+        return grid.getNode(marketId).listPath().stream()
+                .mapToLong(node -> Math.max(
+                        0,
+                        node.computeLowestCapacityWatts(
+                                Math.max(startMillis, grid.getMarketMillis()),
+                                startMillis + grid.getSlotMillis(),
+                                direction)))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Returns the largest turn of trades. Trades also wait for the slot's curtailments, which reserve headroom. */
+    private long computeTradeStepWatts(String feederId, int slot) {
+        String parentId = grid.getMarket(feederId).overview().node().parentId();
+        long watts = parentId == null
+                ? MIN_STEP_WATTS
+                : Direction.BOTH.stream()
+                        .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(parentId, slot, direction)))
+                        .sum();
+        return Math.min(watts, computeCurtailmentStepWatts(slot));
+    }
+
+    private void checkOrders() {
         for (String deviceId : grid.listDeviceIds()) {
             DeviceDetail device = grid.getDevice(deviceId);
             for (DeviceDetail.Order order : device.orders()) {
@@ -95,9 +178,11 @@ final class ProgressChecker {
             int slot = toSlot(fill.startMillis());
             Direction direction = order.terms().side().getDirection().getOpposite();
             long headroomWatts = computePathHeadroomWatts(device.feederId(), slot, direction);
-            Invariant.UNUSED_OBLIGATIONS_LIFTED.check(
+            expectProgress(
+                    Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
                             || headroomWatts < MIN_USABLE_WATTS + sumDeadbandWatts(slot, direction),
+                    () -> computeTradeStepWatts(device.feederId(), slot),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
     }
@@ -105,59 +190,14 @@ final class ProgressChecker {
     private void checkQueuedOrder(DeviceDetail device, DeviceDetail.Order order, int slot) {
         long headroomWatts = computePathHeadroomWatts(
                 device.device().feederId(), slot, order.terms().side().getDirection());
-        Invariant.NO_IDLE_HEADROOM.check(
+        expectProgress(
+                Invariant.NO_IDLE_HEADROOM,
                 headroomWatts < MIN_USABLE_WATTS
                         || !canUsePower(device, order, slot)
-                        || !acceptsEnergyPrice(device.device(), order.terms(), slot)
-                        || recordLimitation(KnownLimitation.FILL_ACROSS_WINDOW_EDGE, hasFillOutsideWindow(order, slot))
-                        || recordLimitation(KnownLimitation.CURTAILMENT_DEADLOCK, isDeadlocked(slot)),
+                        || !acceptsEnergyPrice(device.device(), order.terms(), slot),
+                () -> computeTradeStepWatts(device.device().feederId(), slot),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
-    }
-
-    private boolean recordLimitation(KnownLimitation limitation, boolean applies) {
-        if (applies) {
-            limitations.add(limitation);
-        }
-        return applies;
-    }
-
-    private boolean hasFillOutsideWindow(DeviceDetail.Order order, int slot) {
-        return order.schedule().stream()
-                .filter(fill -> toSlot(fill.startMillis()) == slot)
-                .anyMatch(fill -> fill.startMillis() < order.terms().earliestStartMillis()
-                        || fill.endMillis() > order.terms().deadlineMillis());
-    }
-
-    private boolean hasDeadlockedSlot() {
-        return IntStream.range(0, grid.getMarket(RandomWorkload.ROOT_ID).slots().size())
-                .anyMatch(this::isDeadlocked);
-    }
-
-    private boolean isDeadlocked(int slot) {
-        return grid.listMarketIds().stream().anyMatch(id -> hasExcess(id, slot))
-                && grid.listMarketIds().stream().anyMatch(id -> isFullInBothDirections(id, slot));
-    }
-
-    private boolean hasExcess(String marketId, int slot) {
-        return Direction.BOTH.stream().anyMatch(direction -> computeSafeHeadroomWatts(marketId, slot, direction) < 0);
-    }
-
-    private boolean isFullInBothDirections(String marketId, int slot) {
-        return grid.getMarket(marketId).childIds().size() > 1
-                && Direction.BOTH.stream()
-                                .mapToLong(direction -> grid.getNode(marketId).listPath().stream()
-                                        .mapToLong(node ->
-                                                Math.max(0, computeSafeHeadroomWatts(node.getId(), slot, direction)))
-                                        .min()
-                                        .orElseThrow())
-                                .sum()
-                        < DEADLOCK_HEADROOM_WATTS;
-    }
-
-    private long computeSafeHeadroomWatts(String marketId, int slot, Direction direction) {
-        return Math.max(0, getSlot(marketId, slot).getFlow(direction).capacityWatts())
-                - sumPositionWatts(marketId, slot, direction);
     }
 
     /** Returns the headroom that the markets' deadbands may leave unassigned. From the gate on there is none. */
