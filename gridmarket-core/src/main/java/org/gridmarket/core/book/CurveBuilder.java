@@ -87,7 +87,7 @@ final class CurveBuilder {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
                 slots.set(slot);
                 // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
-                book.offers.markImproved(slot, slot + 1);
+                book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
             }
         }
         return slots;
