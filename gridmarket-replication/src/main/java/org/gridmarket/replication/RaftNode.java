@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
@@ -27,6 +28,7 @@ import org.gridmarket.replication.raft.SnapshotTransfer;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.ReportSet;
+import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +137,34 @@ final class RaftNode<C> {
                         context.workers());
     }
 
+    /**
+     * If this replica was elected with a long backlog to apply, as after a restart, asks a peer with less than half that
+     * backlog to campaign. The library transfers no leadership before the backlog is applied.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The next call asks again.
+    void yieldLeadershipIfLagging() {
+        LogPosition lastPosition = context.storage().getLastPosition();
+        long backlog = lastPosition.index() - getAppliedIndex();
+        if (!node.isLeader(false) || driver.isLeading() || backlog <= RaftSettings.MAX_CAUGHT_UP_LAG) {
+            return;
+        }
+        long term = context.storage().getTerm();
+        PeerProber prober = new PeerProber(context.transport(), context.groupId());
+        AtomicBoolean hasSuccessor = new AtomicBoolean();
+        for (String memberId : Memberships.listMembers(context.storage().getMembership())) {
+            if (endpoint.isResponding(memberId)) {
+                prober.requestReport(memberId).thenAccept(report -> {
+                    if (report.getRejoined()
+                            && report.getLastLogTerm() == term
+                            && lastPosition.index() - report.getAppliedIndex() < backlog / 2
+                            && hasSuccessor.compareAndSet(false, true)) {
+                        endpoint.requestCampaign(memberId, term);
+                    }
+                });
+            }
+        }
+    }
+
     CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         Configuration members = new Configuration(RaftConversions.toPeerIds(new TreeSet<>(nodeIds)));
@@ -177,8 +207,13 @@ final class RaftNode<C> {
         boolean rejoined = gate.isOpen();
         return ReportSet.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
-                .setAppliedIndex(node.getLastAppliedLogIndex())
+                .setAppliedIndex(getAppliedIndex())
                 .build();
+    }
+
+    /** The library advances its index once per batch of entries, and the driver sees no membership entries. */
+    private long getAppliedIndex() {
+        return Math.max(node.getLastAppliedLogIndex(), driver.getAppliedIndex());
     }
 
     @Nullable

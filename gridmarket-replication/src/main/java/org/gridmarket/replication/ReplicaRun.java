@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRun<C> {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
     private static final long PROBE_INTERVAL_MILLIS = 100;
+    private static final long BACKLOG_CHECK_INTERVAL_MILLIS = 200;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
     /**
@@ -201,7 +202,7 @@ final class ReplicaRun<C> {
             raftNode.start();
             node = raftNode;
             monitorCatchUp(raftNode, gate);
-            scrubUntilTermination(prepared);
+            superviseUntilTermination(raftNode, prepared);
         } catch (IOException | RuntimeException | Error e) {
             terminate(e);
         } finally {
@@ -222,12 +223,20 @@ final class ReplicaRun<C> {
         }
     }
 
-    private void scrubUntilTermination(ReplicaStorage prepared) throws IOException {
+    private void superviseUntilTermination(RaftNode<C> raftNode, ReplicaStorage prepared) throws IOException {
         SnapshotScrubber scrubber =
                 new SnapshotScrubber(prepared.snapshots(), config.options().scrubBytesPerSecond());
+        long nextScrubNanos = System.nanoTime();
         long delayMillis = 0;
         while (!waitForTermination(delayMillis)) {
-            delayMillis = scrubber.verifyNextFile().toMillis();
+            raftNode.yieldLeadershipIfLagging();
+            if (System.nanoTime() - nextScrubNanos >= 0) {
+                long scrubDelayNanos = scrubber.verifyNextFile().toNanos();
+                nextScrubNanos = System.nanoTime() + scrubDelayNanos;
+            }
+            delayMillis = Math.min(
+                    BACKLOG_CHECK_INTERVAL_MILLIS,
+                    1 + TimeUnit.NANOSECONDS.toMillis(nextScrubNanos - System.nanoTime()));
         }
     }
 

@@ -113,6 +113,17 @@ public final class RaftEndpoint {
                 executor);
     }
 
+    /** Asks {@code peerId} to start an election at once, if it is still a follower in {@code term}. */
+    public void requestCampaign(String peerId, long term) {
+        Message request = TimeoutNowRequest.newBuilder()
+                .setGroupId(context.groupId())
+                .setServerId(node.getServerId().toString())
+                .setPeerId(RaftConversions.toPeerId(peerId).toString())
+                .setTerm(term)
+                .build();
+        sendRequest(peerId, request, context.electionTimeout(), (response, error) -> {});
+    }
+
     private PeerLink createLink(String peerId) {
         return new PeerLink(
                 (payload, timeout) -> context.transport().sendRequest(peerId, ChannelType.RAFT, payload, timeout),
