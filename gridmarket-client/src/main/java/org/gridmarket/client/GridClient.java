@@ -118,6 +118,11 @@ public final class GridClient implements AutoCloseable {
                 .thenCompose(table -> routing.callAnyNode(new UnaryRequest<>(token, method, request)));
     }
 
+    /** Calls a unary method on the node {@code nodeId}, and on no other. */
+    public <Q, R> CompletableFuture<R> callNode(String nodeId, MethodDescriptor<Q, R> method, Q request) {
+        return routing.callNode(nodeId, new UnaryRequest<>(token, method, request));
+    }
+
     /** Calls a unary method that the leader of {@code shardId} serves. */
     public <Q, R> CompletableFuture<R> callLeader(int shardId, MethodDescriptor<Q, R> method, Q request) {
         return routing.resolve(token, List.of())

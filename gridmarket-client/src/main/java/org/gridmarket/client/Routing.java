@@ -93,6 +93,17 @@ final class Routing {
         return RetryingCall.start(connections, anyNode, request, connections.getOptions().timeout);
     }
 
+    <Q, R> CompletableFuture<R> callNode(String nodeId, UnaryRequest<Q, R> request) {
+        return callWithTable(request.token(), current -> {
+            RoutingTable.Node node = current.nodes().get(nodeId);
+            if (node == null) {
+                throw new ClientException(ClientException.Kind.NOT_FOUND, "node '" + nodeId + "' is unknown");
+            }
+            return RetryingCall.start(
+                    connections, new AnyNode(List.of(node.grpcAddress())), request, connections.getOptions().timeout);
+        });
+    }
+
     <Q, R> CompletableFuture<R> callLeader(int shardId, UnaryRequest<Q, R> request) {
         return RetryingCall.start(connections, getLeader(shardId), request, connections.getOptions().timeout);
     }

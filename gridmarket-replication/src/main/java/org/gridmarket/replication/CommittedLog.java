@@ -85,7 +85,9 @@ public final class CommittedLog implements Closeable {
             throw new IOException("no readable log in " + directories);
         }
         GroupMembership membership = replicas.get(0).getMembership();
-        if (!Memberships.isQuorum(membership, readableNodeIds::contains)) {
+        // A backup holds only a snapshot, whose entries are all committed.
+        boolean isBackup = readableNodeIds.equals(List.of(ReplicaDirectories.BACKUP_OWNER_ID));
+        if (!isBackup && !Memberships.isQuorum(membership, readableNodeIds::contains)) {
             throw new IOException("a majority of the members " + Memberships.listMembers(membership)
                     + " is needed, but only " + readableNodeIds + " have a readable log in " + directories);
         }

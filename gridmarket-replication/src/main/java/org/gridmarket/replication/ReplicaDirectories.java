@@ -18,6 +18,9 @@ import org.gridmarket.replication.storage.SnapshotImporter;
 
 /** Offline operations on the directory of a stopped replica. */
 public final class ReplicaDirectories {
+    /** The node id of an imported snapshot that belongs to no member. */
+    public static final String BACKUP_OWNER_ID = "backup";
+
     private ReplicaDirectories() {}
 
     /**

@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,6 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
@@ -30,6 +34,7 @@ import org.gridmarket.server.placement.CellLayout;
 import org.gridmarket.server.security.PrivateFiles;
 import org.gridmarket.server.security.Tokens;
 import org.gridmarket.server.shard.ShardDirectory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup directory: one snapshot of each shard, with its event history and log archive, and the control state. That is
@@ -39,7 +44,7 @@ public record ClusterBackup(Path directory) {
     private static final int LEADER_POLL_COUNT = 20;
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STATE_FILE_NAME = "control-state.bin";
-    private static final String OWNER_ID = "backup";
+    private static final int COPY_THREAD_COUNT = 16;
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
 
     private static final class ExportLostException extends RuntimeException {
@@ -63,8 +68,7 @@ public record ClusterBackup(Path directory) {
                     .setExportId(export.getExportId())
                     .setFileIndex(fileIndex)
                     .setOffsetBytes(offsetBytes);
-            NodeResponse response = Futures.await(
-                    cluster.callNode(nodeId, NodeRequest.newBuilder().setReadExport(read)));
+            NodeResponse response = cluster.readExport(nodeId, read);
             if (!response.getExportFailure().isEmpty()) {
                 throw new ExportLostException(nodeId + ": " + response.getExportFailure());
             }
@@ -114,16 +118,37 @@ public record ClusterBackup(Path directory) {
         }
         PrivateFiles.createDirectories(directory);
         try {
-            for (Map.Entry<Integer, RemoteSnapshot> entry : snapshots.entrySet()) {
-                ReplicaDirectories.importSnapshot(getLogDirectory(entry.getKey()), OWNER_ID, entry.getValue());
-                entry.getValue().closeExport();
-            }
+            importSnapshots(snapshots);
         } catch (ExportLostException exception) {
             snapshots.values().forEach(RemoteSnapshot::closeExport);
             throw exception;
         }
         ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
         return snapshots.size();
+    }
+
+    /** Returns or throws only after all copying has ended, so that the caller may delete the files. */
+    private void importSnapshots(Map<Integer, RemoteSnapshot> snapshots) throws IOException {
+        ExecutorService executor = Executors.newFixedThreadPool(COPY_THREAD_COUNT);
+        AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+        snapshots.forEach((shardId, snapshot) -> executor.execute(() -> {
+            try {
+                if (firstFailure.get() == null) {
+                    ReplicaDirectories.importSnapshot(
+                            getLogDirectory(shardId), ReplicaDirectories.BACKUP_OWNER_ID, snapshot);
+                    snapshot.closeExport();
+                }
+            } catch (IOException | RuntimeException | Error failure) {
+                firstFailure.compareAndSet(null, failure);
+            }
+        }));
+        executor.shutdown();
+        Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        Throwable failure = firstFailure.get();
+        if (failure != null) {
+            Throwables.throwIfUnchecked(failure);
+            throw (IOException) failure;
+        }
     }
 
     Path getShardsDirectory() {

@@ -13,6 +13,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.GetControlStateRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.Member;
@@ -114,6 +115,13 @@ public final class ClusterMaintenance {
     CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
         return client.callAnyNode(
                 MaintenanceGrpc.getCallNodeMethod(), request.setNodeId(nodeId).build());
+    }
+
+    /** Asks the node itself, because one forwarding node would limit the speed of the whole backup. */
+    NodeResponse readExport(String nodeId, ExportRead.Builder read) {
+        NodeRequest request =
+                NodeRequest.newBuilder().setNodeId(nodeId).setReadExport(read).build();
+        return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request));
     }
 
     ClusterStatus readStatus() {

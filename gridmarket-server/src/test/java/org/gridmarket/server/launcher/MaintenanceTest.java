@@ -187,7 +187,11 @@ class MaintenanceTest {
             assertThat(client.getQueries().getQuote("north-1").join().version())
                     .isGreaterThan(lostQuoteVersion + 1_000_000);
             new ClusterMaintenance(client).pauseCluster();
+            new ClusterBackup(directory.resolve("paused")).writeBackup(new ClusterMaintenance(client));
         }
+        var backupReport = Audit.checkCluster(directory.resolve("paused"));
+        assertThat(backupReport.violations().listExamples()).isEmpty();
+        assertThat(backupReport.totals().decisionCount()).isEqualTo(2);
         assertThat(Audit.checkCluster(restored).violations().listExamples()).isEmpty();
     }
 
