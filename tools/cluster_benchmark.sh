@@ -26,6 +26,9 @@ prepare_deployment() {
   local deployment_directory=$1 server_hosts=$2 load_hosts=$3 clock_start=${4:-$scenario_start}
   "$script_directory/../gridmarket" cluster init --hosts "$server_hosts" --clock-start "$clock_start" \
     --output-directory "$deployment_directory/cluster"
+  # The bundles of 900 nodes are 15,000 files and 280 MB, and their archive is 30 MB.
+  (umask 077 && tar --create --gzip --remove-files --file "$deployment_directory/cluster/nodes.tar.gz" \
+    --directory "$deployment_directory/cluster" nodes)
   cp -r "$script_directory/../.build/program" "$script_path" "$deployment_directory"
   tr , '\n' <<<"$server_hosts" >"$deployment_directory/server-hosts"
   tr , '\n' <<<"$load_hosts" >"$deployment_directory/load-hosts"
@@ -44,7 +47,9 @@ run_host() {
   if host_number=$(find_host_number "$host" server-hosts); then
     if [ ! -d "$work_directory/node" ]; then
       mkdir -p "$work_directory"
-      cp -rp "$script_directory/cluster/nodes/node-$host_number" "$work_directory/node"
+      tar --extract --file "$script_directory/cluster/nodes.tar.gz" --directory "$work_directory" \
+        --no-same-owner --strip-components=1 "nodes/node-$host_number"
+      mv "$work_directory/node-$host_number" "$work_directory/node"
       sync --file-system "$work_directory"
     fi
     exec "$java" "@$work_directory/node/jvm.options" "${java_options[@]}" -jar "$jar" node "$work_directory/node"

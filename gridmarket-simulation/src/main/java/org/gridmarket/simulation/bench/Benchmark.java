@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -52,7 +52,7 @@ public final class Benchmark implements AutoCloseable {
     private final GridClient client;
     private final Violations violations = new Violations();
     private final ChargeAudit chargeAudit;
-    private final Map<Integer, Shard> shardsById = new ConcurrentHashMap<>();
+    private final Map<Integer, Shard> shardsById = new ConcurrentSkipListMap<>();
     private final Map<String, ShardChecker> checkersByFeederId = new HashMap<>();
     private final Map<Total, Long> totals = new EnumMap<>(Total.class);
     private final List<Period> seconds;
@@ -79,7 +79,8 @@ public final class Benchmark implements AutoCloseable {
      * @param serverPids the processes of all nodes, or none if they are on other machines
      */
     public BenchResult run(Servers servers, List<Long> serverPids) throws InterruptedException {
-        prepareShards();
+        List<Map.Entry<Integer, List<String>>> allShards = listFeedersByShard();
+        prepareShards(allShards);
         List<String> feederIds = shardsById.values().stream()
                 .flatMap(shard -> shard.feederIds().stream())
                 .toList();
@@ -93,8 +94,9 @@ public final class Benchmark implements AutoCloseable {
                 QuoteSubscription quotes = client.subscribeQuotes(
                         feederIds, quote -> getChecker(quote.marketId()).acceptQuote(quote))) {
             fillBook(driver);
-            long startNanos =
-                    partition.count() == 1 ? System.nanoTime() : StartBarrier.awaitStartNanos(client, scenario);
+            long startNanos = partition.count() == 1
+                    ? System.nanoTime()
+                    : StartBarrier.awaitStartNanos(client, scenario, allShards.subList(0, partition.count()));
             long peakRate = IntStream.range(0, seconds.size())
                     .mapToLong(profile::computeRate)
                     .max()
@@ -121,7 +123,7 @@ public final class Benchmark implements AutoCloseable {
         client.close();
     }
 
-    private void prepareShards() {
+    private List<Map.Entry<Integer, List<String>>> listFeedersByShard() {
         RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         Map<Integer, List<String>> feederIdsByShardId = new TreeMap<>();
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
@@ -134,7 +136,10 @@ public final class Benchmark implements AutoCloseable {
                         .add(node.id());
             }
         }
-        List<Map.Entry<Integer, List<String>>> shards = List.copyOf(feederIdsByShardId.entrySet());
+        return List.copyOf(feederIdsByShardId.entrySet());
+    }
+
+    private void prepareShards(List<Map.Entry<Integer, List<String>>> shards) {
         Limits.checkRange(
                 "partition count, which is at most the number of shards with feeders,",
                 partition.count(),

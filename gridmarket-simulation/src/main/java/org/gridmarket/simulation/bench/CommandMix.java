@@ -81,9 +81,9 @@ final class CommandMix {
         withdrawn = new ArrayDeque<>(shuffled);
     }
 
-    /** Returns whether every device has its main order. At first none does. */
-    boolean isBookFull() {
-        return withdrawn.isEmpty();
+    /** Returns how many devices lack their main order. At first all do. */
+    int countMissingOrders() {
+        return withdrawn.size();
     }
 
     RoutedCommand placeMainOrder() {

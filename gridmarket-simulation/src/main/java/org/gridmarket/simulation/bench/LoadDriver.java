@@ -30,7 +30,7 @@ final class LoadDriver {
         this.loads = loads;
     }
 
-    /** Places every device's main order, as fast as the cluster decides them. */
+    /** Places every device's main order, as fast as the cluster decides them. The first load's last order waits for all others, as {@link StartBarrier} needs. */
     void fillBook() throws InterruptedException {
         Semaphore permits = new Semaphore(MAX_PENDING_INITIAL_ORDERS_PER_SHARD * loads.size());
         AtomicReference<@Nullable ClientException> failure = new AtomicReference<>();
@@ -42,13 +42,17 @@ final class LoadDriver {
         };
         List<ShardLoad> unfilled = new ArrayList<>(loads);
         while (!unfilled.isEmpty() && failure.get() == null) {
+            unfilled.removeIf(load -> load.countMissingOrders() == (load.equals(loads.get(0)) ? 1 : 0));
             for (ShardLoad load : unfilled) {
                 permits.acquire();
                 load.placeInitialOrder(callback);
             }
-            unfilled.removeIf(ShardLoad::isBookFull);
         }
         client.awaitIdle();
+        if (failure.get() == null) {
+            loads.get(0).placeInitialOrder(callback);
+            client.awaitIdle();
+        }
         ClientException exception = failure.get();
         if (exception != null) {
             throw exception;

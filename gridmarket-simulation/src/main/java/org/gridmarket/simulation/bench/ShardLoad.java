@@ -59,8 +59,8 @@ final class ShardLoad {
         this.seconds = Period.createSeconds(profile);
     }
 
-    boolean isBookFull() {
-        return mix.isBookFull();
+    int countMissingOrders() {
+        return mix.countMissingOrders();
     }
 
     /** Places one more device's first order, untimed. */

@@ -235,7 +235,7 @@ class BenchChecksTest {
     @Test
     void generatesTheStatedMixWithAmendmentsThatChangeTheEnergy() {
         CommandMix mix = new CommandMix(PROFILES, 4);
-        while (!mix.isBookFull()) {
+        while (mix.countMissingOrders() > 0) {
             mix.placeMainOrder();
         }
 
