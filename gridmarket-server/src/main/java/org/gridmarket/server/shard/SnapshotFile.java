@@ -1,14 +1,14 @@
 package org.gridmarket.server.shard;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
@@ -23,20 +23,26 @@ final class SnapshotFile {
 
     private SnapshotFile() {}
 
-    /** Supplies the markets' chunks, then an empty array. */
-    @FunctionalInterface
-    interface ChunkSource {
-        byte[] takeChunk() throws IOException;
+    /** Creates the file with its header. The caller adds the markets' chunks and the empty one. */
+    static FileChannel createFile(Path directory, SnapshotHeader header) throws IOException {
+        FileChannel channel = FileChannel.open(
+                directory.resolve(NAME),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE);
+        try {
+            writeChunk(channel, ByteBuffer.wrap(header.toByteArray()));
+            return channel;
+        } catch (IOException exception) {
+            channel.close();
+            throw exception;
+        }
     }
 
-    static void write(Path directory, SnapshotHeader header, ChunkSource chunks) throws IOException {
-        try (DataOutputStream output = new DataOutputStream(
-                new BufferedOutputStream(Files.newOutputStream(directory.resolve(NAME)), BUFFER_BYTES))) {
-            for (byte[] chunk = header.toByteArray(); chunk.length > 0; chunk = chunks.takeChunk()) {
-                output.writeInt(chunk.length);
-                output.write(chunk);
-            }
-            output.writeInt(0);
+    static void writeChunk(FileChannel channel, ByteBuffer chunk) throws IOException {
+        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).putInt(0, chunk.remaining());
+        while (length.hasRemaining() || chunk.hasRemaining()) {
+            channel.write(new ByteBuffer[] {length, chunk});
         }
     }
 

@@ -6,14 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.gridmarket.core.market.MarketMessage;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
-import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.server.history.History;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +58,8 @@ public final class UnreplicatedShard implements AutoCloseable {
 
     /** Writes a snapshot, discards the state and loads the snapshot. */
     public void restartFromSnapshot() throws IOException {
-        Queue<byte[]> chunks = new ArrayDeque<>();
-        SnapshotHeader header = state.callLocked(applier -> applier.startSnapshot(
-                chunk -> chunks.add(ByteString.copyFrom(chunk).toByteArray())));
-        state.callLocked(applier -> applier.continueSnapshot(Integer.MAX_VALUE));
-        chunks.add(new byte[0]);
-        SnapshotFile.write(directory, header, chunks::remove);
+        new SnapshotWriter(state)
+                .writeTo(Reflection.newProxy(SnapshotSink.class, (proxy, method, arguments) -> directory));
         state.close();
         state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
     }
