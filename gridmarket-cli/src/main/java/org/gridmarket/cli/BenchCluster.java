@@ -2,24 +2,34 @@ package org.gridmarket.cli;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.ScenarioLoader;
+import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.simulation.bench.BenchResult;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.CoreAssignment;
@@ -30,6 +40,9 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code bench} that describe the nodes, and the cluster that they start. */
 final class BenchCluster {
+    private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(15);
+    private static final long NODE_MEMORY_BYTES = 4L << 30;
+
     /** A benchmark run on a cluster that is ready. */
     @FunctionalInterface
     interface Run {
@@ -79,20 +92,48 @@ final class BenchCluster {
             Run run)
             throws InterruptedException {
         checkOptions();
-        try (GridClient client = GridClient.create(cluster)) {
-            ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
-            while (monitor.awaitLoadedOrHealthy().getLoad().getPhase() != Load.Phase.LOADED) {
-                if (partition.number() == 1) {
-                    long startNanos = System.nanoTime();
-                    new ScenarioLoader(scenario).loadInto(client, monitor);
-                    progressListener.accept("Loaded the scenario in "
-                            + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + " s");
-                } else {
-                    TimeUnit.SECONDS.sleep(1);
-                }
+        // Each load machine asks a different node for the routing table.
+        List<ClusterFile.Node> nodes = new ArrayList<>(cluster.nodes());
+        Collections.rotate(nodes, partition.number());
+        ClusterFile rotated = new ClusterFile(cluster.operatorToken(), cluster.caCertificate(), nodes);
+        ClientOptions options = ClientOptions.of(rotated);
+        try (GridClient client =
+                GridClient.create(partition.number() == 1 ? options : options.withTimeout(LOAD_TIMEOUT))) {
+            if (partition.number() == 1) {
+                loadScenario(client, scenario, progressListener);
+            } else {
+                awaitScenario(client);
             }
         }
-        return measureCluster(cluster, false, run);
+        return measureCluster(rotated, false, run);
+    }
+
+    private static void loadScenario(GridClient client, BenchScenario scenario, Consumer<String> progressListener)
+            throws InterruptedException {
+        ScenarioLoader loader = new ScenarioLoader(scenario);
+        ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
+        if (monitor.awaitLoadedOrHealthy().getLoad().getPhase() != Load.Phase.LOADED) {
+            long startNanos = System.nanoTime();
+            loader.loadInto(client, monitor);
+            progressListener.accept(
+                    "Loaded the scenario in " + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + " s");
+        }
+    }
+
+    /** Polls one node's routing version. The cluster's status would cost a request to every node. */
+    private static void awaitScenario(GridClient client) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
+        ControlState state = ControlState.getDefaultInstance();
+        while (state.getLoad().getPhase() != Load.Phase.LOADED) {
+            if (Futures.await(client.getQueries().getRoutingTable()).version() > state.getVersion()) {
+                state = new ClusterMaintenance(client).readState();
+            } else if (System.nanoTime() - deadlineNanos > 0) {
+                throw new InvalidInputException(
+                        "partition 1 has loaded no scenario after " + LOAD_TIMEOUT.toMinutes() + " minutes");
+            } else {
+                TimeUnit.SECONDS.sleep(1);
+            }
+        }
     }
 
     BenchResult runOnLocalNodes(
@@ -117,6 +158,7 @@ final class BenchCluster {
                 dataDirectory != null ? dataDirectory : Files.createTempDirectory(outputDirectory, "bench-data-");
         try (LocalCluster cluster = LocalCluster.start(
                 createOptions(directory, scenario)
+                        .withJvmOptions(listJvmOptions(assignment.isPresent()))
                         .withCpuLists(
                                 assignment.map(CoreAssignment::nodeCpuLists).orElse(List.of())),
                 scenario)) {
@@ -128,12 +170,23 @@ final class BenchCluster {
         }
     }
 
+    /** Pinned nodes get the options of a machine of their own, if there is memory for them and the generator. */
+    private List<String> listJvmOptions(boolean pinned) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        List<String> options = new ArrayList<>();
+        if (pinned && memoryBytes >= (nodeCount + 1) * NODE_MEMORY_BYTES) {
+            options.addAll(NodeBundle.DEDICATED_JVM_OPTIONS);
+        }
+        options.addAll(jvmOptions);
+        return options;
+    }
+
     private LocalClusterOptions createOptions(Path directory, BenchScenario scenario) {
         return LocalClusterOptions.create(directory)
                 .withNodeCount(nodeCount)
                 .withBasePort(basePort)
                 .withTls(tls)
-                .withJvmOptions(jvmOptions)
                 .withClock(new ClockDefinition(true, scenario.getStartMillis(), 1));
     }
 

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
@@ -40,11 +41,25 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:FreqInlineSize=100",
             "-XX:LoopUnrollLimit=20",
             "-XX:LoopOptsCount=10",
+            // A safepoint would write the counters to a mapped file, and can then wait for the disk.
+            "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             // SOFAJRaft has old generated code. docs/security.md describes the exposure.
             "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
             "-Dio.netty.leakDetection.level=disabled");
+
+    /** Override {@link #JVM_OPTIONS} for a Linux node that shares neither its core nor its memory with other nodes. */
+    public static final List<String> DEDICATED_JVM_OPTIONS = List.of(
+            "-Xms2g",
+            "-Xmn512m",
+            // Commands wait mostly for TLB misses. The first touch of a huge page must not fall into a collection.
+            "-XX:+UseTransparentHugePages",
+            "-XX:+AlwaysPreTouch",
+            // Maps Java's priorities to nice values, so that followers, snapshots and the compiler yield to leaders.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:JavaPriority1_To_OSPriority=10",
+            "-XX:CompilerThreadPriority=3");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -86,7 +101,12 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
         PrivateFiles.writeAtomically(directory.resolve(SETTINGS_FILE_NAME), JSON.writeValueAsString(settings) + "\n");
         PrivateFiles.writeAtomically(
                 directory.resolve(INITIAL_STATE_FILE_NAME), TextFormat.printer().printToString(initialState));
-        PrivateFiles.writeAtomically(getJvmOptionsFile(), String.join("\n", JVM_OPTIONS) + "\n");
+        List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+        if (!resolveBindAddress().isLoopbackAddress()) {
+            jvmOptions.removeIf(option -> option.startsWith("-Xm"));
+            jvmOptions.addAll(DEDICATED_JVM_OPTIONS);
+        }
+        PrivateFiles.writeAtomically(getJvmOptionsFile(), String.join("\n", jvmOptions) + "\n");
     }
 
     /** Records the nodes and shards of {@code state}, for a start with an empty data directory. */
