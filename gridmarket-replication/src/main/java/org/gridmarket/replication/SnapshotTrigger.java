@@ -14,6 +14,8 @@ final class SnapshotTrigger {
     /** Bounds the cost of a large state's snapshots, at the price of a longer replay. */
     private static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
+    private static final int LEADER_BYTES_FACTOR = 4;
+
     private final ReplicationOptions options;
     private double jitterFactor;
     private long byteCount;
@@ -44,9 +46,12 @@ final class SnapshotTrigger {
         snapshotNanos = elapsedNanos;
     }
 
-    boolean isDue() {
-        return byteCount >= jitterFactor * options.snapshotLogBytes()
+    /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
+    boolean isDue(boolean leading) {
+        return byteCount >= jitterFactor * options.snapshotLogBytes() * (leading ? LEADER_BYTES_FACTOR : 1)
                 || entryCount >= jitterFactor * options.snapshotEntryCount()
-                || applyNanos >= jitterFactor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
+                || (!leading
+                        && applyNanos
+                                >= jitterFactor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos));
     }
 }

@@ -73,7 +73,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
             }
             entries.next();
         }
-        if (snapshotTrigger.isDue() && snapshotRequested.compareAndSet(false, true)) {
+        if (snapshotTrigger.isDue(leading) && snapshotRequested.compareAndSet(false, true)) {
             // The request waits for space in this thread's own queue, so another thread must make it.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
@@ -108,11 +108,12 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
             long startNanos = System.nanoTime();
-            boolean saved = context.runOrFail(() -> {
+            boolean saved = context.runOrFail(() -> BackgroundRunner.runTask(() -> {
                 task.writeTo(new BuilderSink(builder));
                 waitUntilDurable(position);
                 builder.commitSnapshot();
-            });
+                return position;
+            }));
             snapshotTrigger.recordSnapshot(System.nanoTime() - startNanos);
             done.run(saved ? Status.OK() : createStoppedStatus());
         });

@@ -11,13 +11,23 @@ class SnapshotTriggerTest {
     @Test
     void slowEntriesTriggerASnapshotWhateverTheirSize() {
         trigger.recordEntry(1, SECONDS.toNanos(3));
-        assertThat(trigger.isDue()).isFalse();
+        assertThat(trigger.isDue(false)).isFalse();
 
         trigger.recordEntry(1, SECONDS.toNanos(4));
-        assertThat(trigger.isDue()).isTrue();
+        assertThat(trigger.isDue(false)).isTrue();
 
         trigger.resetThresholds();
-        assertThat(trigger.isDue()).isFalse();
+        assertThat(trigger.isDue(false)).isFalse();
+    }
+
+    @Test
+    void leaderIgnoresApplyTimeAndWaitsForMoreBytes() {
+        int logBytes = Math.toIntExact(ReplicationOptions.DEFAULTS.snapshotLogBytes());
+        trigger.recordEntry(2 * logBytes, SECONDS.toNanos(60));
+        assertThat(trigger.isDue(true)).isFalse();
+
+        trigger.recordEntry(3 * logBytes, 0);
+        assertThat(trigger.isDue(true)).isTrue();
     }
 
     @Test
@@ -25,9 +35,9 @@ class SnapshotTriggerTest {
         trigger.recordSnapshot(SECONDS.toNanos(2));
 
         trigger.recordEntry(1, SECONDS.toNanos(14));
-        assertThat(trigger.isDue()).isFalse();
+        assertThat(trigger.isDue(false)).isFalse();
 
         trigger.recordEntry(1, SECONDS.toNanos(11));
-        assertThat(trigger.isDue()).isTrue();
+        assertThat(trigger.isDue(false)).isTrue();
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
+import org.gridmarket.replication.BackgroundRunner;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SLOW_ENTRY_MILLIS = 500;
+
+    /** About half a second under load, which a follower applies well within one election timeout. */
+    private static final long MAX_BACKGROUND_LAG_ENTRIES = 24;
 
     private final int shardId;
     private final ShardDirectory directory;
@@ -177,7 +181,9 @@ public final class ShardReplica {
                     proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
             try {
-                outcome = applyOrRecordFailure(index, term, entry);
+                outcome = isUrgent(index)
+                        ? applyOrRecordFailure(index, term, entry)
+                        : BackgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
             } catch (IOException | RuntimeException exception) {
                 if (proposal != null) {
                     proposal.fail(createNotLeaderException());
@@ -197,6 +203,11 @@ public final class ShardReplica {
                 currentLeader.publish(index, entry, outcome);
             }
             recordLoad(index, outcome, System.nanoTime() - startNanos);
+        }
+
+        /** A follower yields the CPU to the shards that the node leads, until its lag would delay a failover. */
+        private boolean isUrgent(long index) {
+            return leader != null || getLog().getStatus().lastLogIndex() - index > MAX_BACKGROUND_LAG_ENTRIES;
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
