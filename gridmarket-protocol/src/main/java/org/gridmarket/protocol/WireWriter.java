@@ -46,8 +46,24 @@ final class WireWriter {
     }
 
     void writeStringField(int field, String text) {
-        byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
-        writeBytesField(field, encoded, 0, encoded.length);
+        int fieldOffset = length;
+        int charCount = text.length();
+        writeTag(field, WireReader.DELIMITED);
+        writeVarint(charCount);
+        reserve(charCount);
+        int allBits = 0;
+        for (int index = 0; index < charCount; index++) {
+            char character = text.charAt(index);
+            allBits |= character;
+            bytes[length + index] = (byte) character;
+        }
+        length += charCount;
+        // Only text outside ASCII needs the encoder and its temporary array.
+        if (allBits >= 0x80) {
+            length = fieldOffset;
+            byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+            writeBytesField(field, encoded, 0, encoded.length);
+        }
     }
 
     void writeBytesField(int field, byte[] source, int offset, int byteCount) {

@@ -94,7 +94,7 @@ public final class HistoryReader implements Closeable {
     }
 
     public int getPayloadLength() {
-        return window.getInt(recordOffset + RecordLayout.KIND_AND_LENGTH_OFFSET) & RecordLayout.MAX_PAYLOAD_BYTES;
+        return RecordLayout.getPayloadLength(window, recordOffset);
     }
 
     private void loadWindow(long position, int requiredBytes) throws IOException {

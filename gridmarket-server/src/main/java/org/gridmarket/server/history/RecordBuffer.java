@@ -9,6 +9,7 @@ public final class RecordBuffer {
 
     private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BYTES);
     private long startPosition;
+    private int checksummedBytes;
 
     public RecordBuffer(long startPosition) {
         this.startPosition = startPosition;
@@ -30,7 +31,6 @@ public final class RecordBuffer {
                 .putInt(kind.ordinal() << RecordLayout.LENGTH_BITS | length)
                 .putLong(previousPosition)
                 .put(payload, 0, length);
-        buffer.putInt(offset, RecordLayout.computeChecksum(buffer.array(), offset, recordBytes, position));
         return position;
     }
 
@@ -44,12 +44,25 @@ public final class RecordBuffer {
 
     /** Returns a view of the records, which is valid until the next change. */
     public ByteBuffer getBytes() {
+        addChecksums();
         return ByteBuffer.wrap(buffer.array(), 0, buffer.position());
+    }
+
+    /** Runs once for many records, because reading bytes that were just copied stalls until their stores complete. */
+    private void addChecksums() {
+        while (checksummedBytes < buffer.position()) {
+            int offset = checksummedBytes;
+            int recordBytes = RecordLayout.HEADER_BYTES + RecordLayout.getPayloadLength(buffer, offset);
+            buffer.putInt(
+                    offset, RecordLayout.computeChecksum(buffer.array(), offset, recordBytes, startPosition + offset));
+            checksummedBytes += recordBytes;
+        }
     }
 
     /** Forgets the records. The next record follows them. */
     public void advance() {
         startPosition = getEndPosition();
+        checksummedBytes = 0;
         buffer = buffer.capacity() > MAX_RETAINED_BYTES ? ByteBuffer.allocate(INITIAL_BYTES) : buffer.clear();
     }
 }

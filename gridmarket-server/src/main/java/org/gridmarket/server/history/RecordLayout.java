@@ -1,5 +1,6 @@
 package org.gridmarket.server.history;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,6 +23,10 @@ final class RecordLayout {
     static final int MAX_PAYLOAD_BYTES = (1 << LENGTH_BITS) - 1;
 
     private RecordLayout() {}
+
+    static int getPayloadLength(ByteBuffer records, int offset) {
+        return records.getInt(offset + KIND_AND_LENGTH_OFFSET) & MAX_PAYLOAD_BYTES;
+    }
 
     static int computeChecksum(byte[] bytes, int offset, int recordBytes, long position) {
         CRC32C crc = new CRC32C();
