@@ -6,11 +6,13 @@ import org.gridmarket.core.market.MarketShard;
 /**
  * Chooses how often a leader proposes an entry and how many commands the entry holds. It is not thread-safe.
  *
- * <p>An entry costs messages and fsyncs whatever its size, so the interval between entries grows with the input rate.
+ * <p>An entry costs messages and fsyncs whatever its size, so the interval between entries grows with the input rate,
+ * and with the time that entries take to commit and apply, which rises when any of the replicas is short of CPU.
  * A tick waits behind the entries in flight, so their commands are limited by the measured time to apply them.
  */
 final class BatchingPolicy {
-    static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final long MIN_LOADED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
     private static final int IN_FLIGHT_BUDGET_COUNT = 3;
@@ -22,7 +24,10 @@ final class BatchingPolicy {
 
     private static final double RATE_WINDOW_SECONDS = 0.2;
     private static final double COST_DECAY = 0.8;
+    private static final double LATENCY_DECAY = 0.95;
+    private static final int INTERVAL_TO_LATENCY_RATIO = 2;
 
+    private double meanLatencyNanos;
     private double recentInputCount;
     private long lastInputNanos;
     private long lastTickCostNanos;
@@ -44,6 +49,12 @@ final class BatchingPolicy {
         recentApplyNanos = recentApplyNanos * COST_DECAY + applyNanos;
     }
 
+    /** Records the time from an entry's proposal until its commands started. One stall counts no more than a slow entry. */
+    void recordLatency(long latencyNanos) {
+        meanLatencyNanos =
+                meanLatencyNanos * LATENCY_DECAY + Math.min(latencyNanos, MAX_INTERVAL_NANOS) * (1 - LATENCY_DECAY);
+    }
+
     /** Records the time that a tick took. One slow tick, as in a garbage collection, does not delay the next. */
     void recordTickCost(long applyNanos) {
         sustainedTickCostNanos = Math.min(lastTickCostNanos, applyNanos);
@@ -55,10 +66,18 @@ final class BatchingPolicy {
         return Math.max(TICK_NANOS, sustainedTickCostNanos * 3 / 2);
     }
 
-    /** Returns the least time between two entries that are not full. */
+    /** Returns the nominal time between two entries that are not full. */
     long getIntervalNanos() {
         double inputsPerSecond = recentInputCount / RATE_WINDOW_SECONDS;
-        return (long) (MAX_INTERVAL_NANOS * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
+        long loadedNanos = Math.max(
+                MIN_LOADED_INTERVAL_NANOS,
+                Math.min(MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * (long) meanLatencyNanos));
+        return (long) (loadedNanos * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
+    }
+
+    /** Returns how far an entry may be early or late, in order to leave just as a client's batch arrives. */
+    long getToleranceNanos() {
+        return getIntervalNanos() / 4;
     }
 
     int getEntryCommandLimit() {

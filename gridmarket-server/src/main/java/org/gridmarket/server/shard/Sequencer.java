@@ -53,6 +53,7 @@ final class Sequencer {
     private long wakeUpNanos = NEVER;
     private long nextTickNanos;
     private long lastEntryNanos;
+    private long lastBatchNanos;
     private long retryNanos;
     private int inFlightEntryCount;
     private int inFlightCommandCount;
@@ -95,7 +96,8 @@ final class Sequencer {
 
     synchronized boolean offerCommands(
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
-        Submission submission = new Submission(batch, commandCount, time.getMonotonicNanos(), outcome);
+        lastBatchNanos = time.getMonotonicNanos();
+        Submission submission = new Submission(batch, commandCount, lastBatchNanos, outcome);
         return recordOffer(!stopped && commands.offer(clientName, submission), commandCount);
     }
 
@@ -122,6 +124,9 @@ final class Sequencer {
     }
 
     synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
+        policy.recordLatency(time.getMonotonicNanos()
+                - proposal.entry.getMonotonicMillis() * TimeSource.NANOS_PER_MILLI
+                - outcome.commandNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
         }
@@ -171,7 +176,11 @@ final class Sequencer {
         long dueNanos = nextTickNanos;
         if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
             boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
-            dueNanos = Math.min(dueNanos, lastEntryNanos + (isFull ? 0 : policy.getIntervalNanos()));
+            long nominalNanos = lastEntryNanos + policy.getIntervalNanos();
+            // A batch has already waited in its client, so one that arrives near the nominal time waits no longer.
+            boolean hasTimelyBatch = lastBatchNanos >= nominalNanos - policy.getToleranceNanos();
+            dueNanos = Math.min(
+                    dueNanos, isFull || hasTimelyBatch ? lastEntryNanos : nominalNanos + policy.getToleranceNanos());
         }
         return Math.max(dueNanos, retryNanos);
     }

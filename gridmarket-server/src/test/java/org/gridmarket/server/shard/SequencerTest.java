@@ -58,6 +58,27 @@ class SequencerTest {
     }
 
     @Test
+    void proposesAsAPacedClientsBatchArrives() {
+        for (int index = 0; index < 400; index++) {
+            offerBatch(index < 200 ? "warm-up" : "paced", 30);
+            runLoad(10, 0);
+        }
+
+        // At most one of the client's own intervals, the commit, and the apply time of two batches.
+        assertThat(maxLatencyMillis.get("paced")).isLessThanOrEqualTo(10 + COMMIT_MILLIS + 2);
+    }
+
+    @Test
+    void proposesFewerEntriesWhileTheyCommitSlowly() {
+        log.commitMillis = 25;
+        runLoad(3000, 4);
+        int entryCountBefore = log.entryCount;
+        runLoad(10_000, 4);
+
+        assertThat(log.entryCount - entryCountBefore).isBetween(250, 400);
+    }
+
+    @Test
     void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
         for (int second = 0; second < 10; second++) {
             runLoad(1000, 500);
@@ -150,6 +171,7 @@ class SequencerTest {
         private long maxQuoteAgeMillis;
         private int entryCount;
         private long tickCostMillis;
+        private long commitMillis = COMMIT_MILLIS;
 
         @Override
         public OptionalLong findMarketMillis() {
@@ -158,7 +180,7 @@ class SequencerTest {
 
         @Override
         public void append(Proposal proposal) {
-            long committedNanos = time.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(COMMIT_MILLIS - 1);
+            long committedNanos = time.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(commitMillis - 1);
             busyUntilNanos = Math.max(busyUntilNanos, committedNanos)
                     + 1
                     + getTickNanos(proposal)
