@@ -55,7 +55,7 @@ final class RaftNode<C> {
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
         this.endpoint = new RaftEndpoint(context, node, gate);
         this.pendingAppends = new PendingAppends<>(stateMachine);
-        this.driver = new StateMachineDriver<>(context, options, node, stateMachine, pendingAppends);
+        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -261,6 +261,9 @@ final class RaftNode<C> {
             return "the log up to index " + gate.getTarget().index() + " of term "
                     + gate.getTarget().term();
         }
-        return leaderId == null ? "a majority of " + members + " to elect a leader" : "";
+        if (leaderId == null) {
+            return "a majority of " + members + " to elect a leader";
+        }
+        return endpoint.isLagging() ? "a snapshot or missed entries from " + leaderId : "";
     }
 }

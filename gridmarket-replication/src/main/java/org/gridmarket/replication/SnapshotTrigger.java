@@ -15,6 +15,7 @@ final class SnapshotTrigger {
     private static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
     private static final int LEADER_BYTES_FACTOR = 4;
+    private static final int OVERDUE_FACTOR = 16;
 
     private final ReplicationOptions options;
     private double jitterFactor;
@@ -33,6 +34,12 @@ final class SnapshotTrigger {
         byteCount = 0;
         entryCount = 0;
         applyNanos = 0;
+    }
+
+    /** Returns whether the log is too long for a snapshot to be postponed. */
+    boolean isOverdue() {
+        return byteCount / OVERDUE_FACTOR >= options.snapshotLogBytes()
+                || entryCount / OVERDUE_FACTOR >= options.snapshotEntryCount();
     }
 
     void recordEntry(int sizeBytes, long elapsedNanos) {

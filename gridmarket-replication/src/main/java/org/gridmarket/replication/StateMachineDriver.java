@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.raft.RaftConversions;
+import org.gridmarket.replication.raft.RaftEndpoint;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.SnapshotStorageAdapter;
 import org.gridmarket.replication.storage.LogPosition;
@@ -34,6 +35,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     private final ReplicaContext context;
     private final NodeImpl node;
+    private final RaftEndpoint endpoint;
     private final StateMachine<C> stateMachine;
     private final PendingAppends<C> pendingAppends;
     private final SnapshotTrigger snapshotTrigger;
@@ -46,10 +48,12 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
             ReplicaContext context,
             ReplicationOptions options,
             NodeImpl node,
+            RaftEndpoint endpoint,
             StateMachine<C> stateMachine,
             PendingAppends<C> pendingAppends) {
         this.context = context;
         this.node = node;
+        this.endpoint = endpoint;
         this.stateMachine = stateMachine;
         this.pendingAppends = pendingAppends;
         this.snapshotTrigger = new SnapshotTrigger(options);
@@ -73,10 +77,20 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
             }
             entries.next();
         }
-        if (snapshotTrigger.isDue(leading) && snapshotRequested.compareAndSet(false, true)) {
+        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed() && snapshotRequested.compareAndSet(false, true)) {
             // The request waits for space in this thread's own queue, so another thread must make it.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
+    }
+
+    /**
+     * A snapshot removes the log up to its predecessor. A follower that still needs those entries would then need a snapshot,
+     * and could fall behind again during each install.
+     */
+    private boolean isSnapshotPostponed() {
+        return !snapshotTrigger.isOverdue()
+                && endpoint.hasFollowerBehind(
+                        context.storage().snapshots().getLatestPosition().index());
     }
 
     private void applyEntry(Iterator entry) throws IOException {

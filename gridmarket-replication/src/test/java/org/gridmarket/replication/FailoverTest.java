@@ -9,6 +9,31 @@ import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
     @Test
+    void leaderKeepsItsLogWhileAFollowerInstallsASnapshot() throws IOException {
+        cluster.options = FREQUENT_SNAPSHOTS;
+        startMembers();
+        cluster.moveLeadership("a");
+        // The blocked apply thread also blocks the install.
+        cluster.getNode("c").stateMachine().applyPermission = new CompletableFuture<>();
+        cluster.commitValues(1);
+        cluster.waitFor(
+                () -> cluster.getNode("c").stateMachine().applyPermission.getNumberOfDependents() > 0);
+        cluster.isolateNode("c");
+        commitUntilCompacted("a", "b");
+        cluster.reconnectNode("c");
+        cluster.waitFor(() -> cluster.getStatus("c").waitingFor().startsWith("a snapshot"));
+
+        cluster.waitFor(() -> {
+            ReplicaStatus leader = cluster.getStatus(cluster.commitValues(1));
+            return leader.appliedIndex() - leader.snapshotIndex() > 12 * FREQUENT_SNAPSHOTS.snapshotEntryCount();
+        });
+
+        cluster.getNode("c").stateMachine().applyPermission.complete(null);
+        cluster.assertNoValueLost("c");
+        cluster.waitFor(() -> cluster.getStatus("c").waitingFor().isEmpty());
+    }
+
+    @Test
     void electedReplicaWithAnApplyBacklogYieldsToACurrentPeer() throws IOException {
         startMembers();
         cluster.moveLeadership("a");

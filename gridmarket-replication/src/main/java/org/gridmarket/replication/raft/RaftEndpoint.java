@@ -49,6 +49,9 @@ public final class RaftEndpoint {
     private final RejoinGate gate;
     private final PreVoteArbiter arbiter;
     private final Map<String, PeerLink> linksByPeerId = new ConcurrentHashMap<>();
+    /** The index after which each follower needs entries, or 0 if it needs a snapshot. */
+    private final Map<String, Long> logIndexesByFollowerId = new ConcurrentHashMap<>();
+
     private final Semaphore requestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
     /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
     private final ExecutorService executor;
@@ -56,6 +59,9 @@ public final class RaftEndpoint {
     private volatile @Nullable LeaderContact leaderContact;
     /** The term of a candidate that this replica refused, until it hears from a leader or grants a vote. Otherwise 0. */
     private volatile long refusedTerm;
+
+    private volatile long leaderCommitIndex;
+    private volatile long offeredSnapshotIndex;
 
     public RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
         this.context = context;
@@ -81,6 +87,20 @@ public final class RaftEndpoint {
         return link != null && link.isResponding();
     }
 
+    /** Returns whether this replica leads a responding follower whose log ends before {@code index}. */
+    public boolean hasFollowerBehind(long index) {
+        return node.isLeader(false)
+                && logIndexesByFollowerId.entrySet().stream()
+                        .anyMatch(follower -> follower.getValue() < index && isResponding(follower.getKey()));
+    }
+
+    /** Returns whether this replica needs a snapshot or many entries before it could help to commit a new entry. */
+    public boolean isLagging() {
+        long lastIndex = context.storage().getLastPosition().index();
+        return node.getLastAppliedLogIndex() < offeredSnapshotIndex
+                || leaderCommitIndex - lastIndex > RaftSettings.MAX_CAUGHT_UP_LAG;
+    }
+
     /** Returns whether the present term began with a candidate that this replica refused, and has no known leader. */
     boolean hasRefusedLatestCandidate() {
         return refusedTerm != 0 && refusedTerm == getTerm();
@@ -95,6 +115,9 @@ public final class RaftEndpoint {
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
+        if (request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0) {
+            logIndexesByFollowerId.put(peerId, append.getPrevLogIndex());
+        }
         CompletableFuture<ByteString> response =
                 isDiskStalled() || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
                         ? CompletableFuture.failedFuture(
@@ -169,10 +192,14 @@ public final class RaftEndpoint {
     private @Nullable Message dispatchRequest(String senderId, Message request, RpcRequestClosure done)
             throws IOException {
         if (request instanceof AppendEntriesRequest append) {
-            recordLeaderContact(senderId, append.getTerm());
+            if (recordLeaderContact(senderId, append.getTerm())) {
+                leaderCommitIndex = append.getCommittedIndex();
+            }
             return node.handleAppendEntriesRequest(append, done);
         } else if (request instanceof InstallSnapshotRequest install) {
-            recordLeaderContact(senderId, install.getTerm());
+            if (recordLeaderContact(senderId, install.getTerm())) {
+                offeredSnapshotIndex = install.getMeta().getLastIncludedIndex();
+            }
             return node.handleInstallSnapshot(install, done);
         } else if (request instanceof RequestVoteRequest vote) {
             return handleVoteRequest(senderId, vote);
@@ -219,7 +246,8 @@ public final class RaftEndpoint {
         }
     }
 
-    private void recordLeaderContact(String senderId, long term) throws IOException {
+    /** Returns false for the leader of an older term. */
+    private boolean recordLeaderContact(String senderId, long term) throws IOException {
         long currentTerm = getTerm();
         if (RecoveryEpochs.isInLaterEpoch(term, currentTerm)) {
             // The restart probes the peers again, and quarantines the log from before the recovery.
@@ -230,6 +258,7 @@ public final class RaftEndpoint {
             leaderContact = new LeaderContact(senderId, System.nanoTime());
             refusedTerm = 0;
         }
+        return term >= currentTerm;
     }
 
     private void handleReadIndex(ReadIndexRequest request, RpcRequestClosure done) {
