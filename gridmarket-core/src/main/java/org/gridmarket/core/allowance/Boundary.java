@@ -1,11 +1,13 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -14,6 +16,7 @@ import org.gridmarket.core.time.Horizon;
  */
 public final class Boundary {
     private final Horizon horizon;
+    private final Table rows;
     private final Capacity capacity;
     private final Link link;
     private final int depth;
@@ -22,12 +25,18 @@ public final class Boundary {
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
         this.depth = depth;
-        capacity = new Capacity(node, horizon);
+        rows = new Table(horizon.getRowCount(), Row.COLUMN_COUNT);
+        capacity = new Capacity(node, horizon, rows);
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
     }
 
     public Horizon getHorizon() {
         return horizon;
+    }
+
+    /** Returns the table that {@link Row} describes. */
+    public Table getRows() {
+        return rows;
     }
 
     public Capacity getCapacity() {
@@ -57,37 +66,35 @@ public final class Boundary {
     }
 
     public boolean isOpen(int row) {
-        return link.getIncoming(row, Signal.TERMS) != 0;
+        return rows.get(row, Row.TERMS) != 0;
     }
 
     public int getEnergyPrice(int row) {
-        return link.getIncoming(row, Signal.ENERGY_PRICE);
+        return rows.get(row, Row.ENERGY_PRICE);
     }
 
     public int getRentLevel(int row) {
-        return Signal.getRentLevel(link.getIncoming(row, Signal.TERMS));
+        return Signal.getRentLevel(rows.get(row, Row.TERMS));
     }
 
     /** Returns how many service levels are clear of the ancestors' holdback, which ends at the gate even without a signal. */
     public int getOpenLevelCount(int row) {
         return horizon.hasReachedGate(Horizon.toSlot(row))
                 ? Summary.SERVICE_LEVEL_COUNT
-                : Signal.getOpenLevelCount(link.getIncoming(row, Signal.TERMS));
+                : Signal.getOpenLevelCount(rows.get(row, Row.TERMS));
     }
 
     public int getBindingDepth(int row) {
-        return Signal.getBindingDepth(link.getIncoming(row, Signal.TERMS));
+        return Signal.getBindingDepth(rows.get(row, Row.TERMS));
     }
 
     /** Returns granted minus released. A root needs no grant. */
     public long getAllowance(int row) {
-        return isRoot()
-                ? Limits.MAX_FLEXIBLE_WATTS
-                : link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED);
+        return isRoot() ? Limits.MAX_FLEXIBLE_WATTS : rows.getLong(row, Row.ALLOWANCE);
     }
 
     public int getTarget(int row) {
-        return link.getIncoming(row, Signal.TARGET);
+        return rows.get(row, Row.TARGET);
     }
 
     /** Returns what the market can expect to hold once grants and releases have caught up with its target. */
@@ -97,7 +104,7 @@ public final class Boundary {
 
     /** Returns whether curtailments wait for each other at an ancestor, and so need all the headroom of {@code row}. */
     public boolean isAncestorDeadlocked(int row) {
-        return (link.getIncoming(row, Signal.TERMS) & Signal.DEADLOCKED) != 0;
+        return (rows.get(row, Row.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
     /** Returns the exposure up to which the market may sell or grant. */
@@ -132,7 +139,7 @@ public final class Boundary {
         if (recoveryPhase == RecoveryPhase.RECONCILING) {
             ownLimit = getSafeLimit(row);
         }
-        boolean mandatory = (link.getIncoming(row, Signal.TERMS) & Signal.MANDATORY) != 0;
+        boolean mandatory = (rows.get(row, Row.TERMS) & Signal.MANDATORY) != 0;
         return Math.max(0, mandatory ? Math.min(ownLimit, getTarget(row)) : ownLimit);
     }
 
@@ -175,6 +182,7 @@ public final class Boundary {
         long releasedWatts = getAllowance(row) - keptWatts;
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
+            copyFromLink(row);
             // An outdated floor above the allowance would read as a request to curtail the siblings.
             link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
         }
@@ -185,23 +193,45 @@ public final class Boundary {
         boolean changed = link.setIncoming(row, Signal.TARGET, supplyWatts);
         changed |= link.setIncoming(row, Signal.ENERGY_PRICE, energyPrice);
         changed |= link.setIncoming(row, Signal.TERMS, Signal.packTerms(0, Summary.SERVICE_LEVEL_COUNT, 0));
+        copyFromLink(row);
         return changed;
     }
 
+    /** Receives a signal, and passes each row that it changes to {@code onChange}. */
+    public void receive(Update signal, IntConsumer onChange) {
+        link.receive(signal, row -> {
+            copyFromLink(row);
+            onChange.accept(row);
+        });
+        // Recovery changes totals without a row.
+        for (int row = 0; recoveryPhase != RecoveryPhase.NONE && row < rows.getRowCount(); row++) {
+            copyFromLink(row);
+        }
+    }
+
+    private void copyFromLink(int row) {
+        rows.setLong(
+                row,
+                Row.ALLOWANCE,
+                link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
+        rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
+        rows.set(row, Row.ENERGY_PRICE, link.getIncoming(row, Signal.ENERGY_PRICE));
+        rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
+    }
+
     public void closeSlot() {
+        rows.shiftRows(Horizon.ROWS_PER_SLOT);
         capacity.closeSlot();
         link.closeSlot();
     }
 
-    public int prefetch() {
-        return link.prefetch() + capacity.prefetch() + (int) horizon.getTradingSecond();
-    }
-
-    public int prefetchRow(int row) {
-        return link.getIncoming(row, Signal.TARGET) + link.getOutgoing(row, Summary.RELEASED) + capacity.getWatts(row);
+    public int prefetchSlot(int slot) {
+        int row = slot * Horizon.ROWS_PER_SLOT;
+        return rows.prefetchRow(row) + rows.prefetchRow(row + 1);
     }
 
     public void transfer(Codec codec) {
+        rows.transfer(codec);
         capacity.transfer(codec);
         link.transfer(codec);
         recoveryPhase = recoveryPhase.transfer(codec);

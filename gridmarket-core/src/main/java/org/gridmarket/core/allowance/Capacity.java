@@ -29,7 +29,7 @@ public final class Capacity {
 
     private final Horizon horizon;
     private final LimitSchedule limits;
-    private final Table watts;
+    private final Table rows;
     private final Table retainedWatts;
 
     /** Whether any row has retained capacity. A grant from it is an excess, although no capacity has fallen. */
@@ -53,16 +53,17 @@ public final class Capacity {
     /** Whether a capacity has fallen since everything last fitted. */
     private boolean checkDue;
 
-    public Capacity(NetworkNode node, Horizon horizon) {
+    public Capacity(NetworkNode node, Horizon horizon, Table rows) {
+        this.rows = rows;
         this.horizon = horizon;
         limits = new LimitSchedule(node);
-        watts = new Table(horizon.getRowCount(), 1);
+
         retainedWatts = new Table(horizon.getRowCount(), 1);
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
     public int getWatts(int row) {
-        return watts.get(row, 0);
+        return rows.get(row, Row.CAPACITY);
     }
 
     /**
@@ -156,7 +157,7 @@ public final class Capacity {
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
                 retainStep(row, newWatts);
-                watts.set(row, 0, newWatts);
+                rows.set(row, Row.CAPACITY, newWatts);
                 onChange.accept(row);
             }
         }
@@ -240,17 +241,13 @@ public final class Capacity {
     }
 
     void closeSlot() {
-        watts.shiftRows(Horizon.ROWS_PER_SLOT);
-        retainedWatts.shiftRows(Horizon.ROWS_PER_SLOT);
-    }
 
-    int prefetch() {
-        return watts.prefetch() + dailyWh.length;
+        retainedWatts.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
     public void transfer(Codec codec) {
         limits.transfer(codec);
-        watts.transfer(codec);
+
         retainedWatts.transfer(codec);
         retaining = codec.transfer(retaining);
         dailyWh = codec.transfer(dailyWh);

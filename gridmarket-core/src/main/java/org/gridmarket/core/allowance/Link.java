@@ -302,14 +302,6 @@ public final class Link {
         markChanged();
     }
 
-    int prefetch() {
-        return incoming.prefetch()
-                + outgoing.prefetch()
-                + (int) (incomingHeader[Signal.Header.SHORTFALL_PPM]
-                        + outgoingHeader[Summary.Header.DEMAND_WH]
-                        + outgoingHeader[Summary.Header.UNSERVED_WH]);
-    }
-
     public void transfer(Codec codec) {
         outgoing.transfer(codec);
         incoming.transfer(codec);

@@ -1,12 +1,12 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.fairness.ShortageMemory;
 import org.gridmarket.core.fairness.ShortfallHistory;
-import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
@@ -59,7 +59,7 @@ final class Book {
         horizon = boundary.getHorizon();
         shortages = new ShortageMemory(horizon);
         rationing = new Rationing(boundary, orders, history, shortages);
-        positions = new Positions(horizon);
+        positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
         offers = new Offers(boundary, maker, quotes, positions, orders, queueTimer);
@@ -128,14 +128,7 @@ final class Book {
 
     /** Starts all the cache misses of a trade in {@code slot} together. */
     void prefetchSlot(int slot) {
-        int row = Horizon.toRow(slot, Direction.IMPORT);
-        workspace.prefetchedSum += boundary.prefetchRow(row)
-                + boundary.prefetchRow(row + 1)
-                + maker.prefetchRow(row)
-                + ledger.prefetchSlot(slot)
-                + quotes.prefetchRow(row)
-                + positions.getWatts(row)
-                + positions.getWatts(row + 1);
+        workspace.prefetchedSum += boundary.prefetchSlot(slot) + ledger.prefetchSlot(slot);
     }
 
     void transfer(Codec codec) {
@@ -144,9 +137,9 @@ final class Book {
         unsettledIds.transfer(codec);
         history.transfer(codec);
         shortages.transfer(codec);
-        positions.transfer(codec);
+
         ledger.transfer(codec);
-        maker.transfer(codec);
+
         offers.transfer(codec);
         codec.transferBits(changedRows);
         codec.transferBits(recalledRows);
@@ -155,5 +148,32 @@ final class Book {
         for (QueueChanges changes : queueChanges) {
             changes.transfer(codec);
         }
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(
+                objects,
+                this,
+                boundary,
+                boundary.getRows(),
+                boundary.getCapacity(),
+                boundary.getLink(),
+                horizon,
+                quotes,
+                rationing,
+                positions,
+                maker,
+                changedRows,
+                recalledRows,
+                curveTimer,
+                queueTimer,
+                queueChanges);
+        devices.collectHotObjects(objects);
+        orders.collectHotObjects(objects);
+        history.collectHotObjects(objects);
+        shortages.collectHotObjects(objects);
+        ledger.collectHotObjects(objects);
+        offers.collectHotObjects(objects);
+        queueChanges[0].collectHotObjects(objects);
     }
 }

@@ -15,6 +15,7 @@ public final class CommandPrefetcher {
     public static final int WINDOW_SIZE = 32;
 
     private final Workspace workspace;
+    private final Feeder[] feeders = new Feeder[WINDOW_SIZE];
     private final Book[] books = new Book[WINDOW_SIZE];
     private final int[] devices = new int[WINDOW_SIZE];
     private final int[] orders = new int[WINDOW_SIZE];
@@ -25,40 +26,48 @@ public final class CommandPrefetcher {
     }
 
     public void add(Feeder feeder, int device) {
+        feeders[size] = feeder;
         books[size] = feeder.getBook();
         devices[size++] = device;
     }
 
     /** Loads the state of the added devices, and empties the window. */
     public void prefetchWindow() {
-        workspace.prefetchedSum += prefetchDevices() + prefetchFeeders() + prefetchHomes() + prefetchOffers();
+        workspace.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes();
         while (size > 0) {
             workspace.prefetchedSum += prefetchOrderRows() + followOrders();
         }
     }
 
-    private int prefetchDevices() {
+    private int prefetchHotObjects() {
         int sum = 0;
         for (int index = 0; index < size; index++) {
-            sum += books[index].devices.prefetchRow(devices[index]) + books[index].orders.prefetch();
+            Object[] objects = feeders[index].hotObjects;
+            sum += objects[objects.length / 2] == objects[objects.length - 1] ? 1 : 0;
+        }
+        for (int index = 0; index < size; index++) {
+            for (Object object : feeders[index].hotObjects) {
+                // A type test is the cheapest read of an object's header.
+                sum += object instanceof String ? 1 : 0;
+            }
         }
         return sum;
     }
 
-    private int prefetchFeeders() {
+    private int prefetchArrays() {
         int sum = 0;
         for (int index = 0; index < size; index++) {
             Book book = books[index];
-            sum += book.boundary.prefetch() + book.changedRows.size() + book.queueChanges[0].prefetch();
+            sum += book.devices.prefetch()
+                    + book.orders.prefetch()
+                    + book.boundary.getRows().prefetch()
+                    + book.changedRows.size()
+                    + book.queueChanges[0].prefetch()
+                    + book.offers.prefetch();
         }
-        return sum;
-    }
-
-    private int prefetchOffers() {
-        int sum = 0;
         for (int index = 0; index < size; index++) {
             Book book = books[index];
-            sum += book.offers.prefetch(Math.min(28, book.horizon.getSlotCount())) + book.shortages.prefetch();
+            sum += book.devices.prefetchRow(devices[index]) + book.shortages.prefetch() + book.rationing.prefetch();
         }
         return sum;
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -30,6 +31,9 @@ public final class Feeder implements Allocator {
     private final Enrolment enrolment;
     private final BookQueries queries;
 
+    /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
+    final Object[] hotObjects;
+
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
@@ -48,6 +52,9 @@ public final class Feeder implements Allocator {
         curveBuilder = new CurveBuilder(book, matcher);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
+        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, matcher, releaser, closer, curtailer));
+        book.collectHotObjects(objects);
+        hotObjects = objects.toArray();
     }
 
     Book getBook() {
@@ -131,8 +138,7 @@ public final class Feeder implements Allocator {
         }
         book.unsettledIds.removeSettled(endSecond);
         book.ledger.closeSlot(book.workspace.output::onSettled);
-        book.positions.closeSlot();
-        book.maker.closeSlot();
+
         book.offers.closeSlot();
         book.closeSlot();
         curveBuilder.closeSlot();

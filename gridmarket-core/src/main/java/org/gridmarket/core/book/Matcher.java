@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -66,6 +67,7 @@ final class Matcher {
     }
 
     private long fillSegment(int order, int segment, long maxWh, long quoteVersion) {
+        book.prefetchSlot(segments.getSlot(segment));
         long maxWatts = computeMaxWatts(order, segment);
         long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh, quoteVersion);
         if (energyWh > 0) {
@@ -137,14 +139,20 @@ final class Matcher {
         homeBookings.load(book, order);
         long windowStart = book.getWindowStart(order);
         int endSlot = book.getEndSlot(order);
+        int firstSlot = horizon.getSlot(windowStart);
+        Offers offers = book.offers;
+        Direction direction = orders.getDirection(order);
+        int level = orders.getLevel(order);
         int fill = 0;
-        for (int slot = horizon.getSlot(windowStart); slot < endSlot; slot++) {
-            int row = Horizon.toRow(slot, orders.getDirection(order));
-            int cost = Math.max(book.offers.getCost(row), homeBookings.getCostFloor(slot));
-            if (book.offers.isOpenTo(row, orders.getLevel(order))
-                    && !(deferred && book.offers.isLimitedByAdvanceShare(row))
-                    && cost <= getMaxCost(order, slot, quoteVersion)
-                    && !((rationing || !horizon.hasReachedGate(slot)) && yieldsPartSlot(order, slot))) {
+        for (int slot = firstSlot; slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, direction);
+            if (!offers.isOpenTo(row, level) || (deferred && offers.isLimitedByAdvanceShare(row))) {
+                continue;
+            }
+            int cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
+            boolean mayYield =
+                    (slot == firstSlot || slot == endSlot - 1) && (rationing || !horizon.hasReachedGate(slot));
+            if (cost <= getMaxCost(order, slot, quoteVersion) && !(mayYield && yieldsPartSlot(order, slot))) {
                 long start = Math.max(windowStart, horizon.getStartSecond(slot));
 
                 fill = collectSlotSegments(

@@ -1,9 +1,13 @@
 package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.pricing.MarketMaker;
@@ -20,15 +24,10 @@ import org.gridmarket.core.time.Horizon;
  * to the highest rank, and not to whoever sends the next command.
  */
 final class Offers {
-    private static final int COST = 0;
+    /** The bits of a row's state that hold the number of service levels, from gold, that can book. */
+    private static final int OPEN_LEVEL_COUNT = 3;
 
-    /** The number of service levels, from gold, that can book. */
-    private static final int OPEN_LEVEL_COUNT = 1;
-
-    private static final int ADVANCE_LIMITED = 2;
-
-    /** The headroom at the last refresh, up to the power that gives one Wh in any segment. */
-    private static final int SMALL_HEADROOM_WATTS = 3;
+    private static final int ADVANCE_LIMITED = 4;
 
     /** Before the gate, less headroom than this is not worth an event. */
     private static final int MIN_ADVANCE_WATTS = 100;
@@ -47,6 +46,9 @@ final class Offers {
     private final OrderTable orders;
     private final ScanTimer queueTimer;
     private final Table rows;
+    // A command reads these for its whole window, so they are dense.
+    private final int[] costs;
+    private byte[] states;
 
     /** The rows in which a queued order may now get something. */
     private final BitSet improvedRows = new BitSet();
@@ -67,23 +69,29 @@ final class Offers {
         this.positions = positions;
         this.orders = orders;
         horizon = boundary.getHorizon();
-        rows = new Table(horizon.getRowCount(), 4);
+        rows = boundary.getRows();
+        costs = new int[horizon.getRowCount()];
+        states = new byte[horizon.getRowCount()];
     }
 
     int getCost(int row) {
-        return rows.get(row, COST);
+        return costs[row];
     }
 
     boolean isOpenTo(int row, int level) {
-        return level < rows.get(row, OPEN_LEVEL_COUNT);
+        return level < (states[row] & OPEN_LEVEL_COUNT);
     }
 
     boolean isLimitedByAdvanceShare(int row) {
-        return rows.get(row, ADVANCE_LIMITED) != 0;
+        return (states[row] & ADVANCE_LIMITED) != 0;
     }
 
     void setShortageExpected(int row, boolean expected) {
-        rows.set(row, ADVANCE_LIMITED, expected && !horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : 0);
+        setState(row, ADVANCE_LIMITED, expected && !horizon.hasReachedGate(Horizon.toSlot(row)) ? ADVANCE_LIMITED : 0);
+    }
+
+    private void setState(int row, int mask, int value) {
+        states[row] = (byte) ((states[row] & ~mask) | value);
     }
 
     /** Returns the power that {@code level} may still book in {@code row}. */
@@ -99,9 +107,15 @@ final class Offers {
         if (boundary.isOpen(importRow)) {
             int importRent = maker.getQuotedRent(importRow);
             int exportRent = maker.getQuotedRent(exportRow);
-            quotes.setRent(importRow, importRent);
-            quotes.setRent(exportRow, exportRent);
-            refreshRow(importRow, boundary.getEnergyPrice(importRow) + importRent - exportRent);
+            int price = boundary.getEnergyPrice(importRow) + importRent - exportRent;
+            if (price != getCost(importRow)
+                    || importRent + 1 != rows.get(importRow, Row.QUOTED_RENT)
+                    || exportRent + 1 != rows.get(exportRow, Row.QUOTED_RENT)) {
+                quoteRent(exportRow, exportRent);
+                // The quote takes the energy price of the row that is set last.
+                quoteRent(importRow, importRent);
+            }
+            refreshRow(importRow, price);
             refreshRow(exportRow, maker.computeCost(exportRow, 0));
             // After clock skew the import row can open first, while the export row has no energy price yet.
             crossingSlots.set(
@@ -109,6 +123,11 @@ final class Offers {
                     boundary.isOpen(exportRow)
                             && getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
         }
+    }
+
+    private void quoteRent(int row, int rent) {
+        rows.set(row, Row.QUOTED_RENT, rent + 1);
+        quotes.setRent(row, rent);
     }
 
     /** Returns the headroom of {@code row} without holdback. */
@@ -123,21 +142,21 @@ final class Offers {
 
     private void refreshRow(int row, int cost) {
         int openLevelCount = countOpenLevels(row);
-        int oldOpenLevelCount = rows.get(row, OPEN_LEVEL_COUNT);
+        int oldOpenLevelCount = states[row] & OPEN_LEVEL_COUNT;
         boolean waiting = orders.getQueuedCount(Horizon.toDirection(row)) + orders.getReleasePendingCount() > 0;
         // A row at the gate stays open with headroom that is too small for a whole Wh, so a rise must wake the queue.
         int smallWatts = horizon.hasReachedGate(Horizon.toSlot(row))
                 ? (int) Math.min(getFreeWatts(row), Units.SECONDS_PER_HOUR)
                 : 0;
-        boolean better = cost < getCost(row) || smallWatts > rows.get(row, SMALL_HEADROOM_WATTS);
-        rows.set(row, SMALL_HEADROOM_WATTS, smallWatts);
+        boolean better = cost < getCost(row) || smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS);
+        rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
             queueTimer.request(computeUrgency(row, openLevelCount, oldOpenLevelCount));
         }
 
-        rows.set(row, COST, cost);
-        rows.set(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
+        costs[row] = cost;
+        setState(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
     }
 
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
@@ -168,7 +187,7 @@ final class Offers {
     int[] reopenImprovedRows() {
         IntArrayList openRows = new IntArrayList();
         for (int row = improvedRows.nextSetBit(0); row >= 0; row = improvedRows.nextSetBit(row + 1)) {
-            rows.set(row, OPEN_LEVEL_COUNT, countOpenLevels(row));
+            setState(row, OPEN_LEVEL_COUNT, countOpenLevels(row));
             if (isOpenTo(row, 0) && orders.getQueuedCount(Horizon.toDirection(row)) > 0) {
                 openRows.add(row);
             }
@@ -178,22 +197,28 @@ final class Offers {
     }
 
     void closeSlot() {
-        rows.shiftRows(Horizon.ROWS_PER_SLOT);
+        int keptCount = costs.length - Horizon.ROWS_PER_SLOT;
+        System.arraycopy(costs, Horizon.ROWS_PER_SLOT, costs, 0, keptCount);
+        System.arraycopy(states, Horizon.ROWS_PER_SLOT, states, 0, keptCount);
+        Arrays.fill(states, keptCount, states.length, (byte) 0);
         Bits.shiftDown(improvedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(crossingSlots, 1);
     }
 
-    int prefetch(int endSlot) {
-        int sum = improvedRows.size() + crossingSlots.size();
-        for (int row = 0; row < endSlot * Horizon.ROWS_PER_SLOT; row += 4) {
-            sum += getCost(row);
-        }
-        return sum;
+    /** Loads the first third of the horizon, in which most windows end. */
+    int prefetch() {
+        int lastRow = horizon.getRowCount() / 3;
+        return costs[lastRow / 3] + costs[lastRow * 2 / 3] + costs[lastRow] + states[lastRow];
     }
 
     void transfer(Codec codec) {
-        rows.transfer(codec);
+        codec.transferInts(costs, costs.length);
+        states = codec.transfer(states);
         codec.transferBits(improvedRows);
         codec.transferBits(crossingSlots);
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, costs, states, crossingSlots);
     }
 }

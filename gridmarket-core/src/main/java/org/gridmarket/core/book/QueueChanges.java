@@ -1,6 +1,8 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 
@@ -8,16 +10,20 @@ import org.gridmarket.core.state.Codec;
 final class QueueChanges {
     private static final int SIGNIFICANT_PERCENT = 20;
 
-    private final BitSet changedSlots = new BitSet();
     /** The slots whose last curve had queued demand. */
     private final BitSet queuedSlots = new BitSet();
 
+    private int firstChangedSlot = Integer.MAX_VALUE;
+    private int endChangedSlot;
     private long queuedWh;
     private long addedWh;
 
     /** Records that {@code energyWh} joined the queue, or left it if negative, in {@code [firstSlot, endSlot)}. */
     void record(int firstSlot, int endSlot, int energyWh) {
-        changedSlots.set(firstSlot, endSlot);
+        if (firstSlot < endSlot) {
+            firstChangedSlot = Math.min(firstChangedSlot, firstSlot);
+            endChangedSlot = Math.max(endChangedSlot, endSlot);
+        }
         addedWh += energyWh;
     }
 
@@ -34,8 +40,9 @@ final class QueueChanges {
     /** Removes and returns the slots to rebuild. */
     BitSet pollSlots() {
         BitSet slots = new BitSet();
-        slots.or(changedSlots);
-        changedSlots.clear();
+        slots.set(Math.min(firstChangedSlot, endChangedSlot), endChangedSlot);
+        firstChangedSlot = Integer.MAX_VALUE;
+        endChangedSlot = 0;
         addedWh = 0;
         return slots;
     }
@@ -49,18 +56,23 @@ final class QueueChanges {
     }
 
     void closeSlot() {
-        Bits.shiftDown(changedSlots, 1);
+        firstChangedSlot = 0;
         Bits.shiftDown(queuedSlots, 1);
     }
 
-    int prefetch() {
-        return changedSlots.size() + queuedSlots.size();
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, queuedSlots);
     }
 
     void transfer(Codec codec) {
-        codec.transferBits(changedSlots);
+        firstChangedSlot = codec.transfer(firstChangedSlot);
+        endChangedSlot = codec.transfer(endChangedSlot);
         codec.transferBits(queuedSlots);
         queuedWh = codec.transfer(queuedWh);
         addedWh = codec.transfer(addedWh);
+    }
+
+    int prefetch() {
+        return queuedSlots.size();
     }
 }

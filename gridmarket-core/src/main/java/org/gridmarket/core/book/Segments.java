@@ -20,9 +20,11 @@ final class Segments {
     private final long[] keys = new long[CAPACITY];
 
     private int size;
+    private int polledCount;
 
     void clear() {
         size = 0;
+        polledCount = 0;
     }
 
     int size() {
@@ -40,12 +42,14 @@ final class Segments {
 
     /** Removes and returns the cheapest segment, the earliest among equals. Most orders poll few, so nothing is sorted. */
     int pollCheapest() {
-        int best = 0;
-        for (int index = 1; index < size; index++) {
-            best = keys[index] < keys[best] ? index : best;
+        long cheapestKey = Long.MAX_VALUE;
+        for (int index = 0; index < size + polledCount; index++) {
+            cheapestKey = Math.min(cheapestKey, keys[index]);
         }
-        int segment = (int) keys[best];
-        keys[best] = keys[--size];
+        int segment = (int) cheapestKey;
+        keys[segment] = Long.MAX_VALUE;
+        size--;
+        polledCount++;
         return segment;
     }
 

@@ -87,6 +87,7 @@ final class Trader {
      */
     int reduce(int order, int fill, long watts, FillKind kind) {
         int slot = horizon.getSlot(schedule.getStart(fill));
+        book.prefetchSlot(slot);
         long reducedWatts = Math.min(watts, schedule.getWatts(fill));
         reducedWatts = Math.min(reducedWatts, getReducibleWatts(order, fill, kind));
         if (reducedWatts <= 0) {
@@ -134,7 +135,7 @@ final class Trader {
     }
 
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-        book.prefetchSlot(slot);
+
         Direction direction = orders.getDirection(order);
         int watts = newWatts - schedule.getWatts(fill);
         int energyWh = (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);

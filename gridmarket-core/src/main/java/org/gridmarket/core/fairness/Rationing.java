@@ -157,4 +157,11 @@ public final class Rationing {
         long basePpm = (long) rules.get(Parameter.MIN_ADVANCE_PERMILLE) * IntegerMath.PERMILLE;
         return level == ServiceLevel.BRONZE.ordinal() ? 0 : Math.max(0, basePpm - 2 * meanShortfallPpm);
     }
+
+    public int prefetch() {
+        return (int) (boundary.getLink().getIncomingHeader(Signal.Header.SHORTFALL_PPM)
+                + boundary.getLink().getOutgoingHeader(Summary.Header.DEMAND_WH)
+                + boundary.getLink().getOutgoingHeader(Summary.Header.UNSERVED_WH)
+                + boundary.getCapacity().getDailyWh(Direction.IMPORT));
+    }
 }

@@ -1,5 +1,7 @@
 package org.gridmarket.core.fairness;
 
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -82,5 +84,9 @@ public final class ShortageMemory {
     public void transfer(Codec codec) {
         slots.transfer(codec);
         observedRowCount = codec.transfer(observedRowCount);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, slots);
     }
 }

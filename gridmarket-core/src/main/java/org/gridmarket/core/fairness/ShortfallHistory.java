@@ -1,6 +1,8 @@
 package org.gridmarket.core.fairness;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
@@ -73,5 +75,9 @@ public final class ShortfallHistory {
         homes.transfer(codec);
         groupDemandWh = codec.transfer(groupDemandWh);
         groupUnservedWh = codec.transfer(groupUnservedWh);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, homes);
     }
 }

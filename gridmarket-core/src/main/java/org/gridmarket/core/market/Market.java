@@ -203,7 +203,7 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
-        link.receive(update, allocator::invalidate);
+        boundary.receive(update, allocator::invalidate);
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
         }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.order;
 
+import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -12,7 +13,9 @@ import org.gridmarket.core.state.TextColumn;
 public final class DeviceTable {
     private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
 
-    private static final int ID = 0;
+    /** The kind's ordinal, complemented once the device is removed. */
+    private static final int KIND = 0;
+
     private static final int HOME = 1;
 
     /** By direction. */
@@ -21,14 +24,13 @@ public final class DeviceTable {
     private static final int COMMAND_SEQUENCE = 4;
     private static final int EVENT_SEQUENCE = 6;
     private static final int LAST_POSITION = 8;
+    private static final int ID = 10;
+    private static final int INLINE_ID_WORDS = 4;
 
-    /** The kind's ordinal, complemented once the device is removed. */
-    private static final int KIND = 10;
-
-    private final Table devices = new Table(0, 11);
-    private final TextColumn deviceIds = new TextColumn(devices, ID);
+    private final Table devices = new Table(0, ID + INLINE_ID_WORDS + 1);
+    private final TextColumn deviceIds = new TextColumn(devices, ID, INLINE_ID_WORDS);
     private final Table homes = new Table(0, 1);
-    private final TextColumn homeIds = new TextColumn(homes, ID);
+    private final TextColumn homeIds = new TextColumn(homes, 0, 0);
 
     public int getDeviceCount() {
         return devices.getRowCount();
@@ -127,7 +129,7 @@ public final class DeviceTable {
     }
 
     public int prefetchRow(int device) {
-        return devices.prefetchRow(device) + deviceIds.prefetch();
+        return devices.prefetchRow(device);
     }
 
     public int prefetchId(int device) {
@@ -139,5 +141,13 @@ public final class DeviceTable {
         deviceIds.transfer(codec);
         homes.transfer(codec);
         homeIds.transfer(codec);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, devices, deviceIds);
+    }
+
+    public int prefetch() {
+        return devices.prefetch();
     }
 }

@@ -1,5 +1,7 @@
 package org.gridmarket.core.order;
 
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.ArrayColumn;
 import org.gridmarket.core.state.Codec;
@@ -7,14 +9,14 @@ import org.gridmarket.core.state.Table;
 import org.gridmarket.core.state.TextColumn;
 
 /**
- * The live orders of a feeder, one cache line each. An order is identified by its row, which is reused after the order
+ * The live orders of a feeder. An order is identified by its row, which is reused after the order
  * ends. Each home's orders form a linked list. Times are epoch seconds.
  */
 public final class OrderTable {
     public static final int NONE = -1;
 
     private static final int FLAGS = 0;
-    private static final int ID = 1;
+    private static final int SCHEDULE = 1;
     private static final int DEVICE = 2;
     private static final int HOME = 3;
 
@@ -31,7 +33,8 @@ public final class OrderTable {
     private static final int DENIED_WH = 12;
     private static final int WAITING_SINCE = 13;
     private static final int UNSETTLED_UNTIL = 14;
-    private static final int SCHEDULE = 15;
+    private static final int ID = 15;
+    private static final int INLINE_ID_WORDS = 2;
 
     private static final int LEVEL_MASK = 3;
     private static final int LIVE = 4;
@@ -41,8 +44,8 @@ public final class OrderTable {
     private static final int RELEASE_PENDING = 64;
     private static final int DEFERRED = 128;
 
-    private final Table orders = new Table(0, 16);
-    private final TextColumn ids = new TextColumn(orders, ID);
+    private final Table orders = new Table(0, ID + INLINE_ID_WORDS + 1);
+    private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
     private final Table firstOrderByHome = new Table(0, 1);
     private int firstFreeRow = NONE;
@@ -332,7 +335,7 @@ public final class OrderTable {
     }
 
     public int prefetch() {
-        return orders.prefetch() + ids.prefetch() + schedules.prefetch() + firstOrderByHome.prefetch();
+        return orders.prefetch() + schedules.prefetch() + firstOrderByHome.prefetch();
     }
 
     public int prefetchRow(int order) {
@@ -353,5 +356,9 @@ public final class OrderTable {
         queuedBuyCount = codec.transfer(queuedBuyCount);
         queuedSellCount = codec.transfer(queuedSellCount);
         releasePendingCount = codec.transfer(releasePendingCount);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, orders, ids, schedules, firstOrderByHome);
     }
 }

@@ -2,10 +2,10 @@ package org.gridmarket.core.pricing;
 
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
-import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
@@ -19,11 +19,6 @@ import org.gridmarket.core.time.Horizon;
  * From the gate on, the own level is the one that clears the real queue.
  */
 public final class MarketMaker {
-    /** The net energy in the row's direction; the two rows of a slot hold opposite values. */
-    private static final int NET_WH = 0;
-
-    private static final int GATE_LEVEL = 1;
-
     private final Boundary boundary;
     private final Horizon horizon;
     private final Ledger ledger;
@@ -33,19 +28,19 @@ public final class MarketMaker {
         this.boundary = boundary;
         this.ledger = ledger;
         horizon = boundary.getHorizon();
-        rows = new Table(horizon.getRowCount(), 2);
+        rows = boundary.getRows();
     }
 
     /** Sets the level that clears the queue, and returns whether it changed. */
     public boolean setGateLevel(int row, int level) {
-        boolean changed = rows.get(row, GATE_LEVEL) != level;
-        rows.set(row, GATE_LEVEL, level);
+        boolean changed = rows.get(row, Row.GATE_LEVEL) != level;
+        rows.set(row, Row.GATE_LEVEL, level);
         return changed;
     }
 
     /** Returns the net energy of {@code row} as mean power over its slot, or 0 if it flows the other way. */
     public long getMeanWatts(int row) {
-        return Math.max(0L, rows.get(row, NET_WH)) * (Units.SECONDS_PER_HOUR / horizon.getSlotSeconds());
+        return Math.max(0L, rows.get(row, Row.NET_WH)) * (Units.SECONDS_PER_HOUR / horizon.getSlotSeconds());
     }
 
     /** Returns the rent of {@code row} as quoted, which is for the next Wh bought. */
@@ -54,11 +49,12 @@ public final class MarketMaker {
                 row,
                 findLevel(
                         row,
-                        rows.get(row, NET_WH) - (long) Horizon.toDirection(row).getIndex()));
+                        rows.get(row, Row.NET_WH)
+                                - (long) Horizon.toDirection(row).getIndex()));
     }
 
     public int getRentLevel(int row) {
-        return findLevel(row, rows.get(row, NET_WH));
+        return findLevel(row, rows.get(row, Row.NET_WH));
     }
 
     /** Returns the depth of the market that constrains {@code row}: an ancestor that signals scarcity, or the feeder. */
@@ -76,7 +72,7 @@ public final class MarketMaker {
      */
     public int computeCost(int row, long tradedWh) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        long netWh = rows.get(row, NET_WH) + tradedWh;
+        long netWh = rows.get(row, Row.NET_WH) + tradedWh;
         return computeCostAtLevel(row, findLevel(row, netWh))
                 - computeRent(oppositeRow, findLevel(oppositeRow, -netWh - 1));
     }
@@ -140,10 +136,10 @@ public final class MarketMaker {
         int level = boundary.getRentLevel(row);
         long boundaryAmount = (long) energyWh * computeRent(row, level);
 
-        long netWh = rows.get(row, NET_WH);
+        long netWh = rows.get(row, Row.NET_WH);
         long ownAmount =
                 crossed ? 0 : computeCumulativeOwnRent(row, netWh + energyWh) - computeCumulativeOwnRent(row, netWh);
-        rows.add(row, NET_WH, energyWh);
+        rows.add(row, Row.NET_WH, energyWh);
         ledger.postRent(slot, boundary.getBindingDepth(row), boundaryAmount);
 
         ledger.postRent(slot, boundary.getDepth(), ownAmount);
@@ -173,7 +169,7 @@ public final class MarketMaker {
     private int findLevel(int row, long netWh) {
         int level = boundary.getRentLevel(row);
         if (horizon.hasReachedGate(Horizon.toSlot(row))) {
-            return Math.max(level, rows.get(row, GATE_LEVEL));
+            return Math.max(level, rows.get(row, Row.GATE_LEVEL));
         }
         long allowanceWh = getAllowanceWh(row);
         while (level < RentLadder.TOP_LEVEL && netWh >= RentLadder.computeThresholdWh(allowanceWh, level + 1)) {
@@ -188,17 +184,5 @@ public final class MarketMaker {
 
     private int computeRent(int row, int level) {
         return RentLadder.computeRent(boundary, row, level);
-    }
-
-    public void closeSlot() {
-        rows.shiftRows(Horizon.ROWS_PER_SLOT);
-    }
-
-    public int prefetchRow(int row) {
-        return rows.get(row, NET_WH);
-    }
-
-    public void transfer(Codec codec) {
-        rows.transfer(codec);
     }
 }

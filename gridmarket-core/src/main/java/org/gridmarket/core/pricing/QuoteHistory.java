@@ -115,10 +115,6 @@ public final class QuoteHistory {
         return recorded ? entries.get(entry, PRICES + entrySlot) : NO_PRICE;
     }
 
-    public int prefetchRow(int row) {
-        return nextRents[row] + nextEntry[PRICES + Horizon.toSlot(row)];
-    }
-
     public void transfer(Codec codec) {
         entries.transfer(codec);
         for (int[] values : List.of(latestRents, nextEntry, nextRents)) {

@@ -3,6 +3,7 @@ package org.gridmarket.core.settlement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -140,7 +141,11 @@ public final class Ledger {
     }
 
     public int prefetchSlot(int slot) {
-        return openSlots.prefetchRow(slot) + totals.length;
+        return openSlots.prefetchRow(slot);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, openSlots, totals);
     }
 
     public void transfer(Codec codec) {

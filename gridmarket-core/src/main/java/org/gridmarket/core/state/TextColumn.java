@@ -1,60 +1,89 @@
 package org.gridmarket.core.state;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
-/** A column of a {@link Table} that holds text without NUL characters, as UTF-8 packed four bytes to an int. */
+/**
+ * Columns of a {@link Table} that hold text without NUL characters, as UTF-8 packed four bytes to an int. The first words
+ * lie in the row itself, so a short id costs no further cache miss. One more column addresses the rest.
+ */
 public final class TextColumn {
-    private final ArrayColumn words;
+    private final Table table;
+    private final int firstColumn;
+    private final int inlineWordCount;
+    private final ArrayColumn overflow;
 
-    public TextColumn(Table table, int column) {
-        words = new ArrayColumn(table, column);
+    public TextColumn(Table table, int firstColumn, int inlineWordCount) {
+        this.table = table;
+        this.firstColumn = firstColumn;
+        this.inlineWordCount = inlineWordCount;
+        overflow = new ArrayColumn(table, firstColumn + inlineWordCount);
     }
 
     public String get(int row) {
-        byte[] bytes = new byte[words.getLength(row) * Integer.BYTES];
+        byte[] bytes = new byte[getWordCount(row) * Integer.BYTES];
         int length = 0;
-        for (; length < bytes.length && getByte(row, length) != 0; length++) {
-            bytes[length] = getByte(row, length);
+        for (int index = 0; index * Integer.BYTES < bytes.length; index++) {
+            for (int word = getWord(row, index); word != 0; word >>>= Byte.SIZE) {
+                bytes[length++] = (byte) word;
+            }
         }
         return new String(bytes, 0, length, StandardCharsets.UTF_8);
     }
 
     public void set(int row, String text) {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        int[] packed = new int[(bytes.length + 3) / Integer.BYTES];
+        int[] words = new int[Math.max(inlineWordCount, (bytes.length + 3) / Integer.BYTES)];
         for (int index = 0; index < bytes.length; index++) {
-            packed[index >> 2] |= (bytes[index] & 0xFF) << ((index & 3) * Byte.SIZE);
+            words[index >> 2] |= (bytes[index] & 0xFF) << ((index & 3) * Byte.SIZE);
         }
-        words.set(row, packed, packed.length);
+        for (int index = 0; index < inlineWordCount; index++) {
+            table.set(row, firstColumn + index, words[index]);
+        }
+        if (Math.max(words.length, getWordCount(row)) > inlineWordCount) {
+            overflow.set(row, Arrays.copyOfRange(words, inlineWordCount, words.length), words.length - inlineWordCount);
+        }
     }
 
     /** Returns whether {@code row} holds {@code text}. It allocates nothing for ASCII text. */
     public boolean matches(int row, String text) {
-        int paddedLength = words.getLength(row) * Integer.BYTES;
-        if (text.length() > paddedLength) {
+        int wordCount = getWordCount(row);
+        if (text.length() > wordCount * Integer.BYTES) {
             return false;
         }
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) != getByte(row, index)) {
-                return text.charAt(index) > Byte.MAX_VALUE && get(row).equals(text);
+        for (int index = 0; index < wordCount; index++) {
+            int word = 0;
+            for (int offset = Math.min(text.length(), (index + 1) * Integer.BYTES) - 1;
+                    offset >= index * Integer.BYTES;
+                    offset--) {
+                char character = text.charAt(offset);
+                if (character > Byte.MAX_VALUE) {
+                    return get(row).equals(text);
+                }
+                word = (word << Byte.SIZE) | character;
+            }
+            if (word != getWord(row, index)) {
+                return false;
             }
         }
-        return text.length() == paddedLength || getByte(row, text.length()) == 0;
+        return true;
     }
 
-    private byte getByte(int row, int index) {
-        return (byte) (words.getElement(row, index >> 2) >> ((index & 3) * Byte.SIZE));
+    private int getWordCount(int row) {
+        return inlineWordCount + (table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.getLength(row));
     }
 
-    public int prefetch() {
-        return words.prefetch();
+    private int getWord(int row, int index) {
+        return index < inlineWordCount
+                ? table.get(row, firstColumn + index)
+                : overflow.getElement(row, index - inlineWordCount);
     }
 
     public int prefetchRow(int row) {
-        return words.getLength(row);
+        return getWordCount(row);
     }
 
     public void transfer(Codec codec) {
-        words.transfer(codec);
+        overflow.transfer(codec);
     }
 }

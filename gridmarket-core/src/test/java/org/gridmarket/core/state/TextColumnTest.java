@@ -10,7 +10,7 @@ class TextColumnTest {
     void textMatchesOnlyItselfAcrossWordBoundariesAndEncodings() {
         List<String> texts = List.of(
                 "abcde", "", "a", "abc", "abcd", "abce", "abcø", "abcö", "ø", "Ã¸", "電池", "🔌", "x".repeat(128));
-        TextColumn column = new TextColumn(new Table(1, 1), 0);
+        TextColumn column = new TextColumn(new Table(1, 2), 0, 1);
         for (String text : texts) {
             column.set(0, text);
 
