@@ -8,6 +8,7 @@
 #   DEPLOYMENT_DIRECTORY/cluster_benchmark.sh run HOST WORK_DIRECTORY [BENCH_OPTION...]
 #     On a server host, runs its node in the foreground, on new data if WORK_DIRECTORY has none.
 #     On a load host, runs its partition of the benchmark and writes WORK_DIRECTORY/part-N.json.
+#     The process id goes to WORK_DIRECTORY/pid.
 set -euo pipefail
 
 script_path=$(readlink -f "${BASH_SOURCE[0]}")
@@ -44,9 +45,10 @@ run_host() {
   local java="${JAVA_HOME:+$JAVA_HOME/bin/}java" jar="$script_directory/program/gridmarket.jar"
   shift 2
   read -r -a java_options <<<"${GRIDMARKET_JAVA_OPTIONS:-}"
+  mkdir -p "$work_directory"
+  echo $$ >"$work_directory/pid"
   if host_number=$(find_host_number "$host" server-hosts); then
     if [ ! -d "$work_directory/node" ]; then
-      mkdir -p "$work_directory"
       tar --extract --file "$script_directory/cluster/nodes.tar.gz" --directory "$work_directory" \
         --no-same-owner --strip-components=1 "nodes/node-$host_number"
       mv "$work_directory/node-$host_number" "$work_directory/node"
