@@ -9,6 +9,11 @@ public final class EventBatchWriter {
     private EventBatch.Builder batch = EventBatch.newBuilder();
     private long previousPosition;
 
+    /** Makes room for {@code byteCount} more bytes in one step. */
+    public void reserveBytes(int byteCount) {
+        writer.reserve(byteCount);
+    }
+
     /** Appends the event in the given byte range, which lies at {@code position} in the history. */
     public void add(long position, byte[] bytes, int offset, int length) {
         writer.writeBytesField(OrderProto.DeviceEventList.EVENTS_FIELD_NUMBER, bytes, offset, length);

@@ -115,7 +115,7 @@ final class WireWriter {
         length = offset + 1;
     }
 
-    private void reserve(int byteCount) {
+    void reserve(int byteCount) {
         if (byteCount > bytes.length - length) {
             bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + byteCount));
         }

@@ -134,6 +134,7 @@ final class ResponseComposer {
 
     private EventBatch.Builder readDecisions(HistoryReader reader, BatchOutcome outcome) throws IOException {
         EventBatchWriter writer = new EventBatchWriter();
+        writer.reserveBytes(Math.toIntExact(outcome.endPosition() - outcome.startPosition()));
         for (long position = outcome.startPosition();
                 position < outcome.endPosition();
                 position = reader.getNextPosition()) {
