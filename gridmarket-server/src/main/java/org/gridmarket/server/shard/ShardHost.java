@@ -73,7 +73,16 @@ public final class ShardHost implements AutoCloseable {
         ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
                 1, new DefaultThreadFactory("sequencer", true), new ThreadPoolExecutor.DiscardPolicy());
         MessageRouter router = new MessageRouter(routing, this::send, time);
-        this.node = new NodeContext(routing, router, clock, clockExchange, time, scheduler, observer, rulesVersion);
+        this.node = new NodeContext(
+                routing,
+                replicasByShardId.values(),
+                router,
+                clock,
+                clockExchange,
+                time,
+                scheduler,
+                observer,
+                rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);

@@ -14,6 +14,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.BackgroundRunner;
+import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -31,7 +32,7 @@ public final class ShardReplica {
     private static final long SLOW_ENTRY_MILLIS = 500;
 
     /** About half a second under load, which a follower applies well within one election timeout. */
-    private static final long MAX_BACKGROUND_LAG_ENTRIES = 24;
+    private static final long MAX_BACKGROUND_LAG_ENTRIES = 16;
 
     private final int shardId;
     private final ShardDirectory directory;
@@ -135,6 +136,15 @@ public final class ShardReplica {
         }
     }
 
+    private boolean isLaggingFollower() {
+        if (leader != null) {
+            return false;
+        }
+        ReplicaStatus status = getLog().getStatus();
+        return status.state() != ReplicaStatus.State.FOLLOWER
+                || status.lastLogIndex() - status.appliedIndex() > MAX_BACKGROUND_LAG_ENTRIES;
+    }
+
     private void closeState() throws IOException {
         ShardState currentState = state;
         if (currentState != null) {
@@ -181,7 +191,7 @@ public final class ShardReplica {
                     proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
             try {
-                outcome = isUrgent(index)
+                outcome = hasPriority()
                         ? applyOrRecordFailure(index, term, entry)
                         : BackgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
             } catch (IOException | RuntimeException exception) {
@@ -205,9 +215,12 @@ public final class ShardReplica {
             recordLoad(index, outcome, System.nanoTime() - startNanos);
         }
 
-        /** A follower yields the CPU to the shards that the node leads, until its lag would delay a failover. */
-        private boolean isUrgent(long index) {
-            return leader != null || getLog().getStatus().lastLogIndex() - index > MAX_BACKGROUND_LAG_ENTRIES;
+        /**
+         * A leader has priority until another replica of the node lags. Then all have the same, because a thread that is
+         * inside a long entry cannot raise its own, and would starve.
+         */
+        private boolean hasPriority() {
+            return leader != null && node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower);
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
@@ -245,7 +258,7 @@ public final class ShardReplica {
 
         @Override
         public SnapshotTask captureSnapshot() {
-            return new SnapshotWriter(Objects.requireNonNull(state));
+            return new SnapshotWriter(Objects.requireNonNull(state), /* defersWrites= */ leader != null);
         }
 
         @Override

@@ -3,9 +3,9 @@ package org.gridmarket.server.shard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotTask;
@@ -14,35 +14,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One copy-on-write snapshot. A background thread encodes one market at a time between log entries. A market that an
- * entry is about to change is encoded first, on the apply thread. Either thread writes its chunk to the page cache at
- * once, because a copy of the shard on the heap would lengthen every collection. The state's lock guards the fields.
+ * entry is about to change is encoded first, on the apply thread, into the same queue.
  */
 final class SnapshotWriter implements SnapshotTask {
     private final ShardState state;
+    private final boolean defersWrites;
+    private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
     private final SnapshotHeader header;
     private final List<History.Segment> segments;
 
-    /** The chunks that were encoded before the file was opened. */
-    private final List<ByteBuffer> earlyChunks = new ArrayList<>();
+    // Guarded by the state's lock until the markets are complete.
+    private @Nullable FileChannel directChannel;
+    private @Nullable IOException directFailure;
 
-    private @Nullable FileChannel channel;
-    private @Nullable IOException failure;
+    private boolean complete;
 
-    /** Captures the present state. */
-    SnapshotWriter(ShardState state) {
+    /**
+     * Captures the present state.
+     *
+     * @param defersWrites whether the apply thread leaves all writing to the background thread. That shortens the shard's pause, but
+     *     can hold a copy of the shard on the heap, which a young collection then promotes
+     */
+    SnapshotWriter(ShardState state, boolean defersWrites) {
         this.state = state;
+        this.defersWrites = defersWrites;
         this.segments = state.getHistory().listSegments();
-        this.header = state.callLocked(applier -> applier.startSnapshot(this::writeChunk));
+        this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk));
     }
 
     @Override
     public void writeTo(SnapshotSink sink) throws IOException {
-        try {
-            writeFile(sink.getDirectory());
+        try (FileChannel channel = SnapshotFile.createFile(sink.getDirectory(), header)) {
+            writeChunks(channel);
         } finally {
-            // After an error the markets must still finish this snapshot, or they could not start the next.
-            if (channel == null) {
-                encodeRemainingMarkets();
+            // After a write error the markets must still finish this snapshot, or they could not start the next.
+            while (!complete) {
+                encodeNextMarket();
+                chunks.clear();
             }
         }
         for (History.Segment segment : segments) {
@@ -50,37 +58,42 @@ final class SnapshotWriter implements SnapshotTask {
         }
     }
 
-    private void writeFile(Path directory) throws IOException {
-        try (FileChannel file = SnapshotFile.createFile(directory, header)) {
+    private void writeChunks(FileChannel channel) throws IOException {
+        if (!defersWrites) {
             state.callLocked(applier -> {
-                channel = file;
-                earlyChunks.forEach(this::writeChunk);
-                earlyChunks.clear();
-                return file;
+                directChannel = channel;
+                chunks.forEach(this::acceptChunk);
+                chunks.clear();
+                return channel;
             });
-            encodeRemainingMarkets();
-            if (failure != null) {
-                throw failure;
-            }
-            SnapshotFile.writeChunk(file, ByteBuffer.allocate(0));
         }
+        while (!complete) {
+            encodeNextMarket();
+            for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+                SnapshotFile.writeChunk(channel, chunk);
+            }
+        }
+        if (directFailure != null) {
+            throw directFailure;
+        }
+        SnapshotFile.writeChunk(channel, ByteBuffer.allocate(0));
     }
 
-    private void encodeRemainingMarkets() {
-        while (!state.callLocked(applier -> applier.continueSnapshot(1))) {}
+    private void encodeNextMarket() {
+        complete = state.callLocked(applier -> applier.continueSnapshot(1));
     }
 
     /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
-    private void writeChunk(ByteBuffer chunk) {
-        if (channel == null) {
-            earlyChunks.add(ByteBuffer.allocate(chunk.remaining())
+    private void acceptChunk(ByteBuffer chunk) {
+        if (directChannel == null) {
+            chunks.add(ByteBuffer.allocate(chunk.remaining())
                     .put(chunk.duplicate())
                     .flip());
-        } else if (failure == null) {
+        } else if (directFailure == null) {
             try {
-                SnapshotFile.writeChunk(channel, chunk.duplicate());
+                SnapshotFile.writeChunk(directChannel, chunk.duplicate());
             } catch (IOException exception) {
-                failure = exception;
+                directFailure = exception;
             }
         }
     }

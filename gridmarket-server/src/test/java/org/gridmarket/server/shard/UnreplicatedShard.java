@@ -58,7 +58,7 @@ public final class UnreplicatedShard implements AutoCloseable {
 
     /** Writes a snapshot, discards the state and loads the snapshot. */
     public void restartFromSnapshot() throws IOException {
-        new SnapshotWriter(state)
+        new SnapshotWriter(state, false)
                 .writeTo(Reflection.newProxy(SnapshotSink.class, (proxy, method, arguments) -> directory));
         state.close();
         state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
