@@ -19,7 +19,7 @@ import org.gridmarket.core.Limits;
  * a CSV library takes a string per field and a full-scale fills.csv has 2.6 billion fields.
  */
 public final class CsvOutput implements AutoCloseable {
-    private static final int FLUSH_BYTES = 1 << 18;
+    private static final int FLUSH_BYTES = 1 << 16;
 
     /** A row has a few ids of at most {@link Limits#MAX_ID_BYTES}, and numbers. */
     private static final int MAX_ROW_BYTES = 64 * Limits.MAX_ID_BYTES;
@@ -35,19 +35,29 @@ public final class CsvOutput implements AutoCloseable {
     private final byte[][] cachedDates = new byte[DATE_CACHE_SIZE][];
     private int position;
     private int fieldCount;
-    private long rowCount = -1;
+    private long rowCount;
 
     /** Creates or truncates {@code file} and writes the header. */
     public CsvOutput(Path file, List<String> columns) {
+        this(openFile(file), columns.size());
+        columns.forEach(this::addText);
+        endRow();
+        rowCount = 0;
+    }
+
+    /** Writes rows without a header to {@code stream}. */
+    public CsvOutput(OutputStream stream, int columnCount) {
+        this.stream = stream;
+        this.columnCount = columnCount;
+        Arrays.fill(cachedEpochDays, Long.MIN_VALUE);
+    }
+
+    private static OutputStream openFile(Path file) {
         try {
-            stream = Files.newOutputStream(file);
+            return Files.newOutputStream(file);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        columnCount = columns.size();
-        Arrays.fill(cachedEpochDays, Long.MIN_VALUE);
-        columns.forEach(this::addText);
-        endRow();
     }
 
     /** Returns {@code text} as a field, quoted and escaped if necessary, for {@link #addEncoded}. */

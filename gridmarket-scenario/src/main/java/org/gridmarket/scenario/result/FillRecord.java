@@ -92,6 +92,10 @@ final class FillRecord {
                         first.getLong(firstOffset + SEQUENCE_OFFSET), second.getLong(secondOffset + SEQUENCE_OFFSET));
     }
 
+    int getByteCount() {
+        return bytes.capacity();
+    }
+
     void writeRows(CsvOutput output) {
         bytes.position(TIME_OFFSET);
         long timeMillis = bytes.getLong();

@@ -1,6 +1,11 @@
 package org.gridmarket.scenario.result;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.scenario.Cursor;
@@ -49,11 +54,13 @@ public final class FillsWriter implements AutoCloseable {
     public synchronized long finish() {
         List<Cursor<FillRecord>> runs = new ArrayList<>();
         long rowCount;
-        try (CsvOutput output = new CsvOutput(spillDirectory.getPath().resolve(FILE_NAME), FillRecord.COLUMNS)) {
+        Path file = spillDirectory.getPath().resolve(FILE_NAME);
+        new CsvOutput(file, FillRecord.COLUMNS).close();
+        try (OutputStream stream = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
             sinks.forEach(sink -> sink.openRuns(runs::add));
-            new MergingCursor<FillRecord>(runs, FillRecord::compare)
-                    .forEachRemaining(record -> record.writeRows(output));
-            rowCount = output.getRowCount();
+            rowCount = FillFormatter.writeRows(new MergingCursor<>(runs, FillRecord::compare), stream);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         } finally {
             runs.forEach(Cursor::close);
         }
