@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private static final int BATCH_SIZE = 4096;
 
+    /** The most market time in one task. Longer tasks would leave threads idle while the last shards finish. */
+    private static final long MAX_TASK_MILLIS = 300_000;
+
     /** A shard with the entries that have not been handed to it yet. */
     private record ShardInput(VirtualShard shard, List<TimelineEntry> batch) {}
 
@@ -48,6 +53,7 @@ public final class Simulation {
     private final List<ShardInput> inputs = new CopyOnWriteArrayList<>();
     private final Map<String, ShardInput> inputsByRootId = new HashMap<>();
     private final Map<String, ShardInput> inputsByDeviceId = new Object2ObjectOpenHashMap<>();
+    private long submittedUntilMillis;
 
     /**
      * Prepares a run.
@@ -66,6 +72,7 @@ public final class Simulation {
         this.skippedRows = skippedRows;
         supplyEndMillis = scenario.getEndMillis();
         startMillis = computeStartMillis(scenario);
+        submittedUntilMillis = startMillis;
         statistics = new RunStatistics(scenario.getNetwork(), parameters, startMillis);
     }
 
@@ -85,10 +92,9 @@ public final class Simulation {
 
     /** Runs and writes fills.csv and settlement.csv. The run is audited unless {@code violations} is null. */
     public RunStatistics runWithResultFiles(Path outputDirectory, @Nullable Violations violations) {
-        try (Cursor<TimelineEntry> timeline = scenario.openTimeline(skippedRows);
-                FillsWriter fills = new FillsWriter(outputDirectory)) {
+        try (FillsWriter fills = new FillsWriter(outputDirectory)) {
             createShards(fills, violations);
-            List<SettlementRow> settlement = runTimeline(timeline);
+            List<SettlementRow> settlement = runTimeline();
             fills.finish();
             SettlementWriter.write(outputDirectory, settlement);
         }
@@ -96,10 +102,8 @@ public final class Simulation {
     }
 
     public RunStatistics runWithoutResultFiles() {
-        try (Cursor<TimelineEntry> timeline = scenario.openTimeline(skippedRows)) {
-            createShards(null, null);
-            runTimeline(timeline);
-        }
+        createShards(null, null);
+        runTimeline();
         return statistics;
     }
 
@@ -125,22 +129,37 @@ public final class Simulation {
         }
     }
 
-    private List<SettlementRow> runTimeline(Cursor<TimelineEntry> timeline) {
+    private List<SettlementRow> runTimeline() {
         try (ShardWorkers workers = new ShardWorkers(options.threadCount())) {
-            scenario.forEachSetupOperation(operation -> submitSetupOperation(
-                    workers,
-                    operation instanceof Operation.Configure
-                            ? new Operation.Configure(options.parameters())
-                            : operation));
-            timeline.forEachRemaining(entry -> addEntry(workers, entry));
+            try (Cursor<TimelineEntry> timeline = openTimelineDuringSetup(workers)) {
+                timeline.forEachRemaining(entry -> addEntry(workers, entry));
+            }
+            submitTicks(workers, supplyEndMillis);
             for (ShardInput input : inputs) {
-                submitBatch(workers, input);
-                workers.submitTask(input.shard(), () -> input.shard().advanceTo(supplyEndMillis));
+                submitBatch(workers, input, () -> input.shard().advanceTo(supplyEndMillis));
             }
             workers.awaitTasks();
         }
         statistics.finish(Math.max(startMillis, supplyEndMillis));
         return inputs.stream().flatMap(input -> input.shard().finish().stream()).toList();
+    }
+
+    /** Opening the timeline checks every order row, which takes about as long as reading and enrolling the devices. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The setup's failure is the one to report.
+    private Cursor<TimelineEntry> openTimelineDuringSetup(ShardWorkers workers) {
+        CompletableFuture<Cursor<TimelineEntry>> timeline =
+                CompletableFuture.supplyAsync(() -> scenario.openTimeline(skippedRows));
+        try {
+            scenario.forEachSetupOperation(operation -> submitSetupOperation(
+                    workers,
+                    operation instanceof Operation.Configure
+                            ? new Operation.Configure(options.parameters())
+                            : operation));
+        } catch (RuntimeException exception) {
+            timeline.thenAccept(Cursor::close);
+            throw exception;
+        }
+        return Futures.await(timeline);
     }
 
     private void submitSetupOperation(ShardWorkers workers, Operation operation) {
@@ -154,6 +173,7 @@ public final class Simulation {
     }
 
     private void addEntry(ShardWorkers workers, TimelineEntry entry) {
+        submitTicks(workers, entry.timeMillis());
         ShardInput input;
         if (entry instanceof OrderRow row) {
             input = inputsByDeviceId.get(row.deviceId());
@@ -166,15 +186,28 @@ public final class Simulation {
         }
         input.batch().add(entry);
         if (input.batch().size() == BATCH_SIZE) {
-            submitBatch(workers, input);
+            submitBatch(workers, input, () -> {});
         }
     }
 
-    private void submitBatch(ShardWorkers workers, ShardInput input) {
+    /** Lets all shards run up to {@code timeMillis}, or the end of supply, in steps of {@link #MAX_TASK_MILLIS}. */
+    private void submitTicks(ShardWorkers workers, long timeMillis) {
+        while (submittedUntilMillis + MAX_TASK_MILLIS <= Math.min(timeMillis, supplyEndMillis)) {
+            submittedUntilMillis += MAX_TASK_MILLIS;
+            long limitMillis = submittedUntilMillis;
+            for (ShardInput input : inputs) {
+                submitBatch(workers, input, () -> input.shard().runDueTicks(limitMillis));
+            }
+        }
+    }
+
+    private void submitBatch(ShardWorkers workers, ShardInput input, Runnable continuation) {
         List<TimelineEntry> batch = List.copyOf(input.batch());
         input.batch().clear();
-        workers.submitTask(
-                input.shard(), () -> batch.forEach(entry -> input.shard().applyEntry(entry, skippedRows)));
+        workers.submitTask(input.shard(), () -> {
+            batch.forEach(entry -> input.shard().applyEntry(entry, skippedRows));
+            continuation.run();
+        });
     }
 
     private ShardInput getInput(Operation.OnMarket operation) {

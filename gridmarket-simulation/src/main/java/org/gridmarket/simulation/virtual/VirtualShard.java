@@ -73,13 +73,29 @@ final class VirtualShard {
     void advanceTo(long targetMillis) {
         long lastTickMillis = clock.getTickAtOrBefore(targetMillis);
         while (tickedUntilMillis < lastTickMillis) {
-            long dueMillis = Math.min(lastTickMillis, markets.getIdleUntilMillis());
-            runTick(clock.getTickAtOrAfter(Math.max(tickedUntilMillis + 1, dueMillis)));
+            runTick(findNextTick(lastTickMillis));
         }
         if (targetMillis > tickedUntilMillis) {
             tickedUntilMillis = targetMillis;
             setTime(targetMillis);
         }
+    }
+
+    /** Runs the ticks up to {@code limitMillis} that are not idle. No input may be due before that time. */
+    void runDueTicks(long limitMillis) {
+        while (true) {
+            long tickMillis = findNextTick(limitMillis + 1);
+            if (tickMillis > limitMillis) {
+                return;
+            }
+            runTick(tickMillis);
+        }
+    }
+
+    /** Returns the next tick that is not idle, or else the first at or after {@code latestMillis}. */
+    private long findNextTick(long latestMillis) {
+        long dueMillis = Math.min(latestMillis, markets.getIdleUntilMillis());
+        return clock.getTickAtOrAfter(Math.max(tickedUntilMillis + 1, dueMillis));
     }
 
     /** Ends the run, and returns the settlement if the run writes result files. */
