@@ -22,9 +22,9 @@ class LauncherTest {
     @BeforeEach
     void createProject(@TempDir Path directory) throws IOException {
         projectDirectory = directory.resolve("name with spaces");
-        writeFile(
-                "gridmarket",
-                Files.readString(Path.of(System.getProperty("gridmarket.projectDirectory"), "gridmarket")));
+        for (String script : List.of("gridmarket", "distribution/bin/gridmarket")) {
+            writeFile(script, Files.readString(Path.of(System.getProperty("gridmarket.projectDirectory"), script)));
+        }
         writeFile("pom.xml", "");
         writeFile(".mvn/jvm.config", "");
         writeFile(SOURCES + "A.java", "a");
