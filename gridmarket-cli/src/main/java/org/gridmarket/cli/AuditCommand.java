@@ -5,12 +5,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.cluster.DataDirectoryOption;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.server.audit.Audit;
 import org.gridmarket.server.audit.AuditReport;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code audit} command. */
@@ -21,16 +22,12 @@ final class AuditCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Option(
-            names = "--data-directory",
-            required = true,
-            paramLabel = "D",
-            description = "The directory that holds the data of all nodes.")
-    private Path dataDirectory = Path.of("");
+    @Mixin
+    private DataDirectoryOption data = new DataDirectoryOption();
 
     @Override
     public Integer call() {
-        return runAudit(dataDirectory, spec.commandLine().getOut());
+        return runAudit(data.getPath(), spec.commandLine().getOut());
     }
 
     /** Audits a stopped cluster, prints the report and returns the exit code. */

@@ -4,8 +4,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
+import org.gridmarket.cli.cluster.DataDirectoryOption;
 import org.gridmarket.server.audit.Replay;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -16,12 +18,8 @@ final class ReplayCommand implements Runnable {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Option(
-            names = "--data-directory",
-            required = true,
-            paramLabel = "D",
-            description = "The directory that holds the data of all nodes.")
-    private Path dataDirectory = Path.of("");
+    @Mixin
+    private DataDirectoryOption data = new DataDirectoryOption();
 
     @Option(
             names = "--output-directory",
@@ -32,7 +30,7 @@ final class ReplayCommand implements Runnable {
 
     @Override
     public void run() {
-        Replay.Summary summary = Replay.writeResults(dataDirectory, outputDirectory);
+        Replay.Summary summary = Replay.writeResults(data.getPath(), outputDirectory);
         PrintWriter output = spec.commandLine().getOut();
         output.printf(
                 Locale.ROOT,

@@ -106,12 +106,8 @@ public final class ClusterCommand {
             description =
                     "Starts local nodes, loads a scenario, and returns when every market quotes. On existing data it resumes.")
     static final class Start extends ClusterAction {
-        @Option(
-                names = "--data-directory",
-                required = true,
-                paramLabel = "D",
-                description = "Holds the cluster's files.")
-        private Path dataDirectory;
+        @Mixin
+        private DataDirectoryOption data;
 
         @Option(
                 names = "--scenario",
@@ -136,6 +132,7 @@ public final class ClusterCommand {
 
         @Override
         protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
+            Path dataDirectory = data.getPath();
             Scenario scenario = scenarioDirectory == null ? null : Scenario.open(scenarioDirectory);
             LocalClusterOptions options = LocalClusterOptions.create(dataDirectory)
                     .withJvmOptions(jvmOptions)
@@ -161,7 +158,7 @@ public final class ClusterCommand {
 
         private void checkNodeCount(int existingCount) {
             if (nodeCount != null && nodeCount != existingCount) {
-                throw new InvalidInputException("--nodes is " + nodeCount + ", but the cluster in " + dataDirectory
+                throw new InvalidInputException("--nodes is " + nodeCount + ", but the cluster in " + data.getPath()
                         + " has " + existingCount + " nodes");
             }
         }
@@ -169,16 +166,12 @@ public final class ClusterCommand {
 
     @Command(name = "stop", description = "Takes final snapshots, stops the local nodes and keeps their data.")
     static final class Stop extends ClusterAction {
-        @Option(
-                names = "--data-directory",
-                required = true,
-                paramLabel = "D",
-                description = "Holds the cluster's files.")
-        private Path dataDirectory;
+        @Mixin
+        private DataDirectoryOption data;
 
         @Override
         protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
-            try (LocalCluster cluster = LocalCluster.open(dataDirectory)) {
+            try (LocalCluster cluster = LocalCluster.open(data.getPath())) {
                 try {
                     cluster.takeFinalSnapshots();
                 } catch (ClusterException | ClientException exception) {
@@ -186,7 +179,7 @@ public final class ClusterCommand {
                             "Stopping without the final snapshots that an upgrade needs: " + exception.getMessage());
                 }
             }
-            output.println("No node in " + dataDirectory + " is running now.");
+            output.println("No node in " + data.getPath() + " is running now.");
             return true;
         }
     }

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventListener;
-import org.gridmarket.core.audit.Violations;
 import org.gridmarket.scenario.Scenario;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,14 +14,12 @@ import org.slf4j.LoggerFactory;
  * limit events. Use {@link #start} to run it in the background, or the constructor and {@link #runUntil} for result
  * files. The other methods may be called from any thread.
  */
-public final class LiveFleet implements Fleet {
+public final class LiveFleet extends Fleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(LiveFleet.class);
     private static final long NEVER = Long.MAX_VALUE;
     private static final long WIND_DROP_DURATION_MILLIS = 6 * 3_600_000;
     private static final long HERD_DURATION_MILLIS = 2 * 3_600_000;
 
-    private final FleetConnection connection;
-    private final OperationSender operations;
     private final DevicePopulation population;
     private final long supplyEndMillis;
     private final AtomicLong windDropMillis = new AtomicLong(NEVER);
@@ -30,9 +27,8 @@ public final class LiveFleet implements Fleet {
     private final Thread backgroundThread = new Thread(this::runInBackground, "live-fleet");
 
     public LiveFleet(ClusterFile cluster, Scenario scenario, LiveFleetOptions options) {
+        super(cluster, scenario, options.partition(), reason -> LOGGER.warn("skipped a row: {}", reason));
         supplyEndMillis = scenario.getEndMillis();
-        connection = new FleetConnection(cluster, scenario, options.partition());
-        operations = new OperationSender(connection, scenario, reason -> LOGGER.warn("skipped a row: {}", reason));
         population = new DevicePopulation(connection, scenario, options);
     }
 
@@ -108,17 +104,12 @@ public final class LiveFleet implements Fleet {
         if (backgroundThread.getState() == Thread.State.TERMINATED) {
             connection.rethrowFailure();
         }
-        return connection.getFigures();
-    }
-
-    @Override
-    public Violations getViolations() {
-        return connection.getViolations();
+        return super.getFigures();
     }
 
     @Override
     public void close() {
-        connection.close();
+        super.close();
         backgroundThread.interrupt();
         Uninterruptibles.joinUninterruptibly(backgroundThread);
     }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.scenario.Cursor;
@@ -21,14 +20,12 @@ import org.gridmarket.simulation.SkippedRows;
  * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state between
  * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
  */
-public final class ReplayFleet implements Fleet {
+public final class ReplayFleet extends Fleet {
     /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
     private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
 
     private final Scenario scenario;
     private final Consumer<String> skippedRows;
-    private final FleetConnection connection;
-    private final OperationSender operations;
     private final Map<String, String> feederIdsByDeviceId = new Object2ObjectOpenHashMap<>();
     private final LongAccumulator maxLagMillis = new LongAccumulator(Math::max, 0);
 
@@ -39,13 +36,12 @@ public final class ReplayFleet implements Fleet {
 
     /** Connects. {@code skippedRows} receives, on any thread, the reason for each row that no market decides. */
     public ReplayFleet(ClusterFile cluster, Scenario scenario, Partition partition, Consumer<String> skippedRows) {
+        super(cluster, scenario, partition, skippedRows);
         this.scenario = scenario;
         this.skippedRows = skippedRows;
         // The network's instance of each id is stored, not one copy per device.
         scenario.forEachDevice(device -> feederIdsByDeviceId.put(
                 device.id(), scenario.getNetwork().getNode(device.feederId()).id()));
-        connection = new FleetConnection(cluster, scenario, partition);
-        operations = new OperationSender(connection, scenario, skippedRows);
     }
 
     @Override
@@ -132,23 +128,8 @@ public final class ReplayFleet implements Fleet {
         return Hashing.combine(Hashing.hashText(command.deviceId()), command.computeFingerprint());
     }
 
-    @Override
-    public FleetFigures getFigures() {
-        return connection.getFigures();
-    }
-
     /** Returns the longest market time from a row's time to its decision in this run. */
     public long getMaxLagMillis() {
         return maxLagMillis.get();
-    }
-
-    @Override
-    public Violations getViolations() {
-        return connection.getViolations();
-    }
-
-    @Override
-    public void close() {
-        connection.close();
     }
 }
