@@ -76,7 +76,7 @@ final class GenerateCommand implements Runnable {
             throw new InvalidInputException(
                     "--shortage-percent sets the limits, so it cannot be combined with --network");
         }
-        Scenario source = Scenario.open(networkDirectory);
+        Scenario source = Scenario.openPartial(networkDirectory);
         output.writeScenario(
                 new GeneratedScenario(createOptions(GeneratedScenario.computeDefaultScale(source)), source));
     }

@@ -55,7 +55,10 @@ final class ImportPricesCommand implements Runnable {
     @Override
     public void run() {
         List<TimedOperation> publications = PriceImporter.buildSupply(
-                PriceSeries.read(file, columns, zone), Scenario.open(directory), priceDate, ImportCommand::printNote);
+                PriceSeries.read(file, columns, zone),
+                Scenario.openPartial(directory),
+                priceDate,
+                ImportCommand::printNote);
         ScenarioWriter.writeSupply(publications, directory);
         System.out.printf(Locale.ROOT, "Wrote supply.csv in %s: %,d publications%n", directory, publications.size());
     }

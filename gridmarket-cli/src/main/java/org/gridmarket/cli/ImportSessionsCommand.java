@@ -90,7 +90,7 @@ final class ImportSessionsCommand implements Runnable {
                                 sessions,
                                 options,
                                 Objects.requireNonNullElse(capacityPercent, DEFAULT_CAPACITY_PERCENT))
-                        : SessionScenario.addToScenario(sessions, options, Scenario.open(networkDirectory)));
+                        : SessionScenario.addToScenario(sessions, options, Scenario.openPartial(networkDirectory)));
         System.out.println("Add supply for these dates with: gridmarket import prices FILE --output-directory "
                 + output.getDirectory());
     }

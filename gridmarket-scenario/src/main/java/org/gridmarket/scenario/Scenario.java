@@ -2,6 +2,7 @@ package org.gridmarket.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
@@ -20,6 +21,11 @@ public interface Scenario {
     /** Reads a scenario directory, or throws {@code InvalidInputException} for the first problem outside orders.csv. */
     static Scenario open(Path directory) {
         return new ScenarioDirectory(directory, ProblemHandler.THROWING);
+    }
+
+    /** As {@link #open}, for a directory that a generator or an importer completes. Only network.csv is required. */
+    static Scenario openPartial(Path directory) {
+        return new ScenarioDirectory(directory, Set.of(), ProblemHandler.THROWING);
     }
 
     Network getNetwork();

@@ -2,10 +2,12 @@ package org.gridmarket.scenario;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
@@ -18,23 +20,34 @@ final class ScenarioDirectory implements Scenario {
     private final Path directory;
     private final MarketParameters parameters;
     private final NetworkFile networkFile;
+    private final boolean readsDevices;
     private final Map<String, List<BaseLoad>> baseLoadByNode;
     private final List<TimedOperation> timedOperations;
 
     ScenarioDirectory(Path directory, ProblemHandler problems) {
+        this(directory, Set.of(DevicesFile.NAME, SupplyFile.NAME), problems);
+    }
+
+    /** Reads an absent devices.csv or supply.csv as empty, unless {@code requiredFileNames} has it. */
+    ScenarioDirectory(Path directory, Set<String> requiredFileNames, ProblemHandler problems) {
         if (!Files.isDirectory(directory)) {
             throw new InvalidInputException("scenario directory " + directory + " does not exist");
         }
         this.directory = directory;
         parameters = ParametersFile.read(directory, problems);
         networkFile = NetworkFile.read(directory, problems);
-        DevicesFile.check(directory, networkFile, problems);
+        Predicate<String> shouldRead =
+                name -> requiredFileNames.contains(name) || Files.exists(directory.resolve(name));
+        readsDevices = shouldRead.test(DevicesFile.NAME);
+        if (readsDevices) {
+            DevicesFile.check(directory, networkFile, problems);
+        }
         baseLoadByNode = BaseLoadFile.read(directory, networkFile, problems);
-        timedOperations = Stream.concat(
-                        EventsFile.read(directory, networkFile, problems).stream(),
-                        SupplyFile.read(directory, networkFile, parameters.getSlotMillis(), problems).stream())
-                .sorted(TimelineEntry.BY_TIME)
-                .toList();
+        List<TimedOperation> operations = new ArrayList<>(EventsFile.read(directory, networkFile, problems));
+        if (shouldRead.test(SupplyFile.NAME)) {
+            operations.addAll(SupplyFile.read(directory, networkFile, parameters.getSlotMillis(), problems));
+        }
+        timedOperations = operations.stream().sorted(TimelineEntry.BY_TIME).toList();
     }
 
     @Override
@@ -59,7 +72,9 @@ final class ScenarioDirectory implements Scenario {
 
     @Override
     public void forEachDevice(Consumer<Device> action) {
-        DevicesFile.read(directory, networkFile, action);
+        if (readsDevices) {
+            DevicesFile.read(directory, networkFile, action);
+        }
     }
 
     @Override

@@ -108,6 +108,19 @@ class ScenarioDirectoryTest {
     }
 
     @Test
+    void onlyAPartialScenarioMayLackSupplyAndDevices(@TempDir Path networkDirectory) {
+        writeFile(networkDirectory, "network.csv", NETWORK);
+        List<Device> devices = new ArrayList<>();
+
+        Scenario scenario = Scenario.openPartial(networkDirectory);
+        scenario.forEachDevice(devices::add);
+
+        assertThat(devices).isEmpty();
+        assertThat(scenario.getTimedOperations()).isEmpty();
+        assertThatThrownBy(() -> Scenario.open(networkDirectory)).hasMessageContaining("devices.csv");
+    }
+
+    @Test
     void validatorListsEveryProblemOnce() {
         writeFile(directory, "network.csv", NETWORK + "a,a,substation,1,1\nf2,g1,feeder,-1,1\nf3,g9,feeder,1,1\n");
         writeFile(directory, "devices.csv", DEVICES + "d2,h2,g1,ev,7,0\nd1,h3,f2,ev,7,0\nd3,h1,f3,ev,7,0\n");
