@@ -16,6 +16,7 @@ import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.OrderTerms;
@@ -120,6 +121,30 @@ class DashboardTest {
         MarketOverview feeder = client.getQueries().getMarket("north-1").join().overview();
         assertThat(List.of(feeder.importLimitWatts(), feeder.exportLimitWatts()))
                 .containsExactly(3500L, 100_000L);
+    }
+
+    @Test
+    void exportingMarketOpensOnItsExportChart() {
+        setBaseLoad(-50_000);
+        try {
+            openAsOperator();
+            browser.clickElement("#congestion a[href='#market=south-1']");
+            browser.waitForText("#market", "south-1 Feeder", "Export by slot");
+            browser.clickElement("#market a[href*='direction=import']");
+            browser.waitForText("#market", "Import by slot");
+        } finally {
+            setBaseLoad(0);
+            Browser.retryUntilPassing(
+                    () -> assertThat(client.getQueries().getMarket("gsp").join().slots())
+                            .allMatch(slot -> slot.baseLoadWatts() == 0));
+        }
+    }
+
+    private static void setBaseLoad(long watts) {
+        BaseLoad load = new BaseLoad(SCENARIO.getStartMillis() + 8 * HOUR_MILLIS, watts);
+        client.getOperations()
+                .apply(new Operation.SetBaseLoad("south-1", List.of(load)))
+                .join();
     }
 
     @Test

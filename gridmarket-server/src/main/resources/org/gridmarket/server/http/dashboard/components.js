@@ -94,14 +94,11 @@ export function createTable(headings, rows) {
 /**
  * @param {"sort" | "direction"} parameter
  * @param {Record<string, string>} labelsByValue
+ * @param {string} selectedValue
  */
-export function createTabs(parameter, labelsByValue) {
+export function createTabs(parameter, labelsByValue, selectedValue = readRoute()[parameter]) {
   const tabs = Object.entries(labelsByValue).map(([value, label]) =>
-    createElement(
-      "a",
-      { href: formatLink({ [parameter]: value }), "aria-current": readRoute()[parameter] === value },
-      label,
-    ),
+    createElement("a", { href: formatLink({ [parameter]: value }), "aria-current": selectedValue === value }, label),
   );
   return createElement("span", { class: "tabs" }, ...tabs);
 }

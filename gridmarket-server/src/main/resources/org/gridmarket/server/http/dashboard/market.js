@@ -25,6 +25,9 @@ import { formatLink } from "./route.js";
 const CHILD_COUNT = 5;
 const DEVICE_PAGE_SIZE = 24;
 
+/** @type {{ marketId: string, direction: Direction } | undefined} */
+let defaultView;
+
 /**
  * @param {Route} route
  * @param {Caller} caller
@@ -32,12 +35,12 @@ const DEVICE_PAGE_SIZE = 24;
 export async function loadMarket(route, caller) {
   /** @type {MarketDetail} */
   const market = await getJson(encodePath`/v1/markets/${route.market}`);
-  const direction = route.direction === "export" ? "export" : "import";
+  const direction = selectDirection(route, market);
   const lastOpenIndex = market.slots.findLastIndex((slot) => slot.pricePerMwh !== undefined);
   const slots = lastOpenIndex < 0 ? market.slots : market.slots.slice(0, lastOpenIndex + 1);
   const selectedSlot = slots.find((slot) => slot.start === route.slot) ?? slots[0];
   return [
-    createHeading(market, caller),
+    createHeading(market, caller, direction),
     createTiles(market),
     createFlowPanel(slots, direction, selectedSlot, market.marginKw),
     createElement(
@@ -48,6 +51,29 @@ export async function loadMarket(route, caller) {
     ),
     createElement("div", { class: "columns" }, createFairnessPanel(market), createMoneyPanel(market)),
   ];
+}
+
+/**
+ * Returns the route's direction, or else the one with the higher peak loading when the market was opened.
+ * @param {Route} route
+ * @param {MarketDetail} market
+ * @returns {Direction}
+ */
+function selectDirection(route, { marketId, slots }) {
+  if (route.direction === "import" || route.direction === "export") {
+    return route.direction;
+  }
+  if (defaultView?.marketId !== marketId) {
+    const importLoadings = slots.map(
+      ({ baseLoadKw, importFlow: flow }) => (flow.positionKw + baseLoadKw) / flow.limitKw,
+    );
+    const exportLoadings = slots.map(
+      ({ baseLoadKw, exportFlow: flow }) => (flow.positionKw - baseLoadKw) / flow.limitKw,
+    );
+    const isExport = Math.max(...exportLoadings) > Math.max(...importLoadings);
+    defaultView = { marketId, direction: isExport ? "export" : "import" };
+  }
+  return defaultView.direction;
 }
 
 /**
@@ -94,8 +120,9 @@ async function loadDevices(route) {
 /**
  * @param {MarketDetail} market
  * @param {Caller} caller
+ * @param {Direction} direction
  */
-function createHeading(market, caller) {
+function createHeading(market, caller, direction) {
   const titleRow = createElement(
     "div",
     { class: "row" },
@@ -103,7 +130,7 @@ function createHeading(market, caller) {
     createBadge("accent", formatLabel(market.kind)),
     !market.quoting && createBadge("warning", "No open slot"),
     createElement("span", { class: "spacer" }),
-    createTabs("direction", { import: "Import", export: "Export" }),
+    createTabs("direction", { import: "Import", export: "Export" }, direction),
     caller.role === "operator" && createLimitButton(market),
   );
   return createElement("div", {}, titleRow, ...createMarketAlerts(market));

@@ -3,7 +3,7 @@
 const DEFAULT_ROUTE = {
   market: "",
   home: "",
-  direction: "import",
+  direction: "",
   slot: "",
   sort: "id",
   search: "",
