@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
@@ -19,6 +20,7 @@ import org.gridmarket.simulation.fleet.ReplayFleet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -58,8 +60,8 @@ final class FleetCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "The scenario directory.")
     private Path scenarioDirectory;
 
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster's cluster.json.")
-    private Path clusterFile;
+    @Mixin
+    private ClusterOption clusterOption;
 
     @Option(
             names = "--output-directory",
@@ -87,7 +89,7 @@ final class FleetCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Partition partition = Partition.parseText(partitionText);
-        ClusterFile cluster = ClusterFile.read(clusterFile);
+        ClusterFile cluster = clusterOption.readClusterFile();
         Scenario scenario = Scenario.open(scenarioDirectory);
         try {
             return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);

@@ -2,7 +2,6 @@ package org.gridmarket.cli.cluster;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,25 +79,6 @@ public final class ClusterCommand {
 
         @Option(names = "--output-directory", required = true, paramLabel = "D", description = "Receives the files.")
         Path outputDirectory;
-    }
-
-    /** Names an existing cluster. */
-    static final class ClusterOption {
-        @Option(
-                names = {"--cluster", "--data-directory"},
-                required = true,
-                defaultValue = "${env:GRIDMARKET_CLUSTER}",
-                paramLabel = "PATH",
-                description = "The cluster.json file or its directory (default: the variable GRIDMARKET_CLUSTER).")
-        private Path path;
-
-        ClusterDirectory getDirectory() {
-            return new ClusterDirectory(Files.isDirectory(path) ? path : path.resolveSibling("."));
-        }
-
-        ClusterFile readClusterFile() {
-            return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
-        }
     }
 
     @Command(

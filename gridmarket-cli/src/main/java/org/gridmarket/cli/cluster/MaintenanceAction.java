@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class MaintenanceAction extends ClusterAction {
     @Mixin
-    private ClusterCommand.ClusterOption cluster;
+    private ClusterOption cluster;
 
     /** Runs the command, and returns the message for the user. */
     abstract String runMaintenance(ClusterMaintenance maintenance) throws IOException, InterruptedException;

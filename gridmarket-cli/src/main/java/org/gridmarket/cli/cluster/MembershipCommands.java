@@ -95,7 +95,7 @@ final class MembershipCommands {
     @Command(name = "renew-certificates", description = "Writes a new key and certificate into every bundle.")
     static final class RenewCertificates extends ClusterAction {
         @Mixin
-        private ClusterCommand.ClusterOption cluster;
+        private ClusterOption cluster;
 
         @Option(
                 names = "--new-authority",

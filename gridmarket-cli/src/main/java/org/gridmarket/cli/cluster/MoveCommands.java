@@ -40,7 +40,7 @@ final class MoveCommands {
         private boolean includesFeeders;
 
         @Mixin
-        private ClusterCommand.ClusterOption cluster;
+        private ClusterOption cluster;
 
         @Override
         protected boolean execute(PrintWriter output) throws InterruptedException {
@@ -75,7 +75,7 @@ final class MoveCommands {
         private int tolerancePercent = 10;
 
         @Mixin
-        private ClusterCommand.ClusterOption cluster;
+        private ClusterOption cluster;
 
         @Override
         protected boolean execute(PrintWriter output) throws InterruptedException {

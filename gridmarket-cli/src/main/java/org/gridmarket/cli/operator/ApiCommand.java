@@ -6,13 +6,14 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.server.http.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -23,13 +24,8 @@ abstract class ApiCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--cluster",
-            required = true,
-            defaultValue = "${env:GRIDMARKET_CLUSTER}",
-            paramLabel = "FILE",
-            description = "The cluster.json file (default: the variable GRIDMARKET_CLUSTER).")
-    private Path clusterPath;
+    @Mixin
+    private ClusterOption clusterOption;
 
     @Option(
             names = "--token",
@@ -46,7 +42,7 @@ abstract class ApiCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws InterruptedException {
-        ClusterFile cluster = ClusterFile.read(clusterPath);
+        ClusterFile cluster = clusterOption.readClusterFile();
         ApiClient api = new ApiClient(
                 cluster,
                 Objects.requireNonNullElse(token, cluster.operatorToken()).strip());
