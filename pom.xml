@@ -30,6 +30,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- For the test JVMs. They are too short-lived to repay the optimizing compiler; see journal/test-time.md. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC -Xms512m</argLine>
     <grpc.version>1.85.1</grpc.version>
     <!-- SOFAJRaft's generated messages need the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
