@@ -143,9 +143,12 @@ final class RaftNode<C> {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The next call asks again.
     void yieldLeadershipIfLagging() {
+        if (!node.isLeader(false) || driver.isLeading()) {
+            return;
+        }
         LogPosition lastPosition = context.storage().getLastPosition();
         long backlog = lastPosition.index() - getAppliedIndex();
-        if (!node.isLeader(false) || driver.isLeading() || backlog <= RaftSettings.MAX_CAUGHT_UP_LAG) {
+        if (backlog <= RaftSettings.MAX_CAUGHT_UP_LAG) {
             return;
         }
         long term = context.storage().getTerm();

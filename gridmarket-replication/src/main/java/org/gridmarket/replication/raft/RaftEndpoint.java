@@ -61,7 +61,7 @@ public final class RaftEndpoint {
     private volatile long refusedTerm;
 
     private volatile long leaderCommitIndex;
-    private volatile long offeredSnapshotIndex;
+    private volatile CompletableFuture<?> snapshotInstall = CompletableFuture.completedFuture(null);
 
     public RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
         this.context = context;
@@ -94,11 +94,10 @@ public final class RaftEndpoint {
                         .anyMatch(follower -> follower.getValue() < index && isResponding(follower.getKey()));
     }
 
-    /** Returns whether this replica needs a snapshot or many entries before it could help to commit a new entry. */
+    /** Returns whether this replica needs a snapshot or many entries before it could help to commit. Takes no lock. */
     public boolean isLagging() {
         long lastIndex = context.storage().getLastPosition().index();
-        return node.getLastAppliedLogIndex() < offeredSnapshotIndex
-                || leaderCommitIndex - lastIndex > RaftSettings.MAX_CAUGHT_UP_LAG;
+        return !snapshotInstall.isDone() || leaderCommitIndex - lastIndex > RaftSettings.MAX_CAUGHT_UP_LAG;
     }
 
     /** Returns whether the present term began with a candidate that this replica refused, and has no known leader. */
@@ -169,6 +168,9 @@ public final class RaftEndpoint {
             throw new IOException("group " + context.groupId() + " has " + MAX_QUEUED_REQUESTS + " queued requests");
         }
         CompletableFuture<ByteString> response = new CompletableFuture<>();
+        if (request instanceof InstallSnapshotRequest) {
+            snapshotInstall = response;
+        }
         // The library's handler blocks until a snapshot is downloaded, and heartbeats must pass meanwhile.
         Executor handlerExecutor = request instanceof InstallSnapshotRequest ? context.workers() : executor;
         handlerExecutor.execute(() -> {
@@ -197,9 +199,7 @@ public final class RaftEndpoint {
             }
             return node.handleAppendEntriesRequest(append, done);
         } else if (request instanceof InstallSnapshotRequest install) {
-            if (recordLeaderContact(senderId, install.getTerm())) {
-                offeredSnapshotIndex = install.getMeta().getLastIncludedIndex();
-            }
+            recordLeaderContact(senderId, install.getTerm());
             return node.handleInstallSnapshot(install, done);
         } else if (request instanceof RequestVoteRequest vote) {
             return handleVoteRequest(senderId, vote);

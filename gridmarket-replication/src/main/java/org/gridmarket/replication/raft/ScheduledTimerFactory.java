@@ -17,17 +17,13 @@ import java.util.function.LongUnaryOperator;
  * Runs the library's timers on threads that sleep until a deadline. Its default is four timer wheels per group, each of which
  * wakes every millisecond. The library loads this class as a service.
  *
- * <p>Groups share no timer thread, because a task can block. After a failed write, one that asks for the last log entry gets
+ * <p>Groups share no timer thread, because a task can block, as on the lock that is held while a vote is written. After a failed write, one that asks for the last log entry gets
  * no answer, and ends only when {@link Timer#stop} interrupts it.
  */
 @SPI(name = "gridmarket", priority = 1)
 public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
     private static final int ELECTION_CHECKS_PER_TIMEOUT = 10;
     private static final int MIN_VOTE_TIMEOUT_DIVISOR = 5;
-    private static final Scheduler SCHEDULER = new TimerManager(2, "raft-heartbeat-") {
-        @Override
-        public void shutdown() {}
-    };
 
     /**
      * The timer only checks whether the leader has been silent for the election timeout. At the library's rate of one
@@ -53,7 +49,7 @@ public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
 
     @Override
     public Scheduler createScheduler(int workerCount, String name) {
-        return SCHEDULER;
+        return new TimerManager(1, name);
     }
 
     private record AdjustedTimer(Timer timer, LongUnaryOperator adjustDelay) implements Timer {
