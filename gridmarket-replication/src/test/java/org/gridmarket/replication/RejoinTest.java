@@ -21,6 +21,7 @@ class RejoinTest extends ClusterFixture {
     @ValueSource(booleans = {false, true})
     void replicaThatLostEntriesWaitsForTheOnlyOtherCopy(boolean isDiskEmpty) throws IOException {
         commitWithoutNodeC();
+        long oldTerm = cluster.getStatus("c").term();
         cluster.isolateNode("a");
         cluster.stopNodes("b");
         if (isDiskEmpty) {
@@ -31,9 +32,15 @@ class RejoinTest extends ClusterFixture {
         cluster.reconnectNode("c");
         cluster.startNodes("b");
 
+        // Node c may still lead its old term until it steps down.
         assertThat(Conditions.pollCondition(
-                        SEVERAL_ELECTION_TIMEOUTS, () -> cluster.findLeader().isPresent()))
+                        SEVERAL_ELECTION_TIMEOUTS,
+                        () -> cluster.findLeader()
+                                .filter(leader -> leader.log().getStatus().term() != oldTerm)
+                                .isPresent()))
                 .isFalse();
+        cluster.waitFor(() -> cluster.findLeader().isEmpty());
+        assertThat(cluster.getStatus("c").term()).isEqualTo(oldTerm);
         cluster.waitFor(() -> cluster.getStatus("b").waitingFor().equals("rejoin reports from [a]"));
         assertFailsWith(cluster.getNode("b").log().requestReadBarrier(), ReplicationException.Reason.UNAVAILABLE);
 
