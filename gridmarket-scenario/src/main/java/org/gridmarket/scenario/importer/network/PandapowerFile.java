@@ -1,5 +1,6 @@
 package org.gridmarket.scenario.importer.network;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -25,6 +26,11 @@ final class PandapowerFile {
         this.file = file;
         try {
             tables = MAPPER.readTree(file.toFile()).path("_object");
+        } catch (JsonParseException exception) {
+            throw new InvalidInputException(
+                    file + ", line " + exception.getLocation().getLineNr()
+                            + ": expected pandapower JSON or a SimBench directory: " + exception.getOriginalMessage(),
+                    exception);
         } catch (IOException exception) {
             throw new InvalidInputException(
                     file + ": expected pandapower JSON or a SimBench directory: " + exception.getMessage(), exception);

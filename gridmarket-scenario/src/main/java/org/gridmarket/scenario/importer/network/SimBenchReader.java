@@ -2,11 +2,17 @@ package org.gridmarket.scenario.importer.network;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.scenario.csv.CsvTable;
@@ -18,7 +24,7 @@ import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
 /** Reads a directory of SimBench CSV tables. */
 final class SimBenchReader {
     private static final Map<String, DeviceKind> DEVICE_KINDS_BY_PROFILE_PREFIX = Map.of(
-            "HLS", DeviceKind.EV, "APLS", DeviceKind.EV, "Air", DeviceKind.HEAT_PUMP, "Soil", DeviceKind.HEAT_PUMP);
+            "HLS", DeviceKind.EV, "APLS", DeviceKind.EV, "AIR", DeviceKind.HEAT_PUMP, "SOIL", DeviceKind.HEAT_PUMP);
 
     /** A line's amperes and ohms per km, or a transformer's MVA and short-circuit voltage. */
     private record BranchType(double rating, double impedance) {
@@ -48,7 +54,7 @@ final class SimBenchReader {
     }
 
     private void readBuses() {
-        CsvTable.readNonEmpty(directory.resolve("Node.csv"), List.of("id", "vmR"), ProblemHandler.THROWING, row -> {
+        CsvTable.readNonEmpty(findTable("Node"), List.of("id", "vmR"), ProblemHandler.THROWING, row -> {
             if (kilovoltsByBus.put(row.getId("id"), row.getDecimal("vmR").doubleValue()) != null) {
                 throw row.createError("id", "the node is defined twice");
             }
@@ -111,8 +117,8 @@ final class SimBenchReader {
 
     private void readConnections() {
         readTable("Load", List.of("id", "node", "pLoad"), row -> {
-            DeviceKind kind =
-                    DEVICE_KINDS_BY_PROFILE_PREFIX.get(row.getText("profile").split("_", 2)[0]);
+            DeviceKind kind = DEVICE_KINDS_BY_PROFILE_PREFIX.get(
+                    row.getText("profile").toUpperCase(Locale.ROOT).split("_", 2)[0]);
             if (kind == null) {
                 addInjection(row, InjectionKind.LOAD, "pLoad");
             } else {
@@ -125,7 +131,9 @@ final class SimBenchReader {
                 List.of("id", "node", "type", "pRES"),
                 row -> addInjection(
                         row,
-                        row.getText("type").startsWith("PV") ? InjectionKind.SOLAR : InjectionKind.OTHER_GENERATION,
+                        row.getText("type").toUpperCase(Locale.ROOT).startsWith("PV")
+                                ? InjectionKind.SOLAR
+                                : InjectionKind.OTHER_GENERATION,
                         "pRES"));
         readTable(
                 "PowerPlant",
@@ -149,7 +157,19 @@ final class SimBenchReader {
     }
 
     private void readTable(String name, List<String> columns, Consumer<CsvTable> action) {
-        CsvTable.readOptional(directory.resolve(name + ".csv"), columns, ProblemHandler.THROWING, action);
+        CsvTable.readOptional(findTable(name), columns, ProblemHandler.THROWING, action);
+    }
+
+    /** Ignores letter case, because most tables are optional: an overlooked load.csv would mean no base load. */
+    private Path findTable(String name) {
+        String fileName = name + ".csv";
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.getFileName().toString().equalsIgnoreCase(fileName))
+                    .min(Comparator.naturalOrder())
+                    .orElse(directory.resolve(fileName));
+        } catch (IOException exception) {
+            throw new InvalidInputException("cannot list the directory " + directory + ": " + exception, exception);
+        }
     }
 
     private String readBus(CsvTable row, String column) {

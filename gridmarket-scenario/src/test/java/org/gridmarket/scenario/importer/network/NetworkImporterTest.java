@@ -87,6 +87,18 @@ class NetworkImporterTest {
     }
 
     @Test
+    void ignoresLetterCaseInSimBenchFileNamesAndKeywords() {
+        TestFiles.writeFile(directory, "NODE.CSV", "id;vmR\nbus;0.4\n");
+        TestFiles.writeFile(directory, "res.csv", "id;node;type;pRES\nroof;bus;pv;0.01\n");
+        TestFiles.writeFile(directory, "load.csv", "id;node;profile;pLoad\npump;bus;air_semi;0.002\n");
+
+        PowerModel model = SimBenchReader.readModel(directory, notes::add);
+
+        assertThat(model.injections()).map(PowerModel.Injection::kind).containsExactly(PowerModel.InjectionKind.SOLAR);
+        assertThat(model.units()).map(PowerModel.FlexibleUnit::kind).containsExactly(DeviceKind.HEAT_PUMP);
+    }
+
+    @Test
     void readsPandapowerByIndexAndRespectsOpenSwitches() throws IOException {
         Path file = writePandapower(Map.of(
                 "bus", "{'columns':['vn_kv'],'index':[9,4,7],'data':[[20],[0.4],[0.4]]}",
