@@ -42,15 +42,15 @@ final class SnapshotTrigger {
                 || entryCount / OVERDUE_FACTOR >= options.snapshotEntryCount();
     }
 
-    void recordEntry(int sizeBytes, long elapsedNanos) {
+    void recordEntry(int sizeBytes, long cpuNanos) {
         byteCount += sizeBytes;
         entryCount++;
-        applyNanos += elapsedNanos;
+        applyNanos += cpuNanos;
     }
 
-    /** Records how long a snapshot took to write or to load. Any thread may call it. */
-    void recordSnapshot(long elapsedNanos) {
-        snapshotNanos = elapsedNanos;
+    /** Records the CPU time for writing or loading the state. Any thread may call it. */
+    void recordSnapshot(long cpuNanos) {
+        snapshotNanos = cpuNanos;
     }
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */

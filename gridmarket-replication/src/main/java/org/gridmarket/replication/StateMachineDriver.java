@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
 final class StateMachineDriver<C> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ReplicaContext context;
@@ -97,9 +100,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         context.requireRunning();
         ByteBuffer data = entry.getData().slice();
         int sizeBytes = data.remaining();
-        long startNanos = System.nanoTime();
+        long startNanos = getThreadCpuNanos();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
-        snapshotTrigger.recordEntry(sizeBytes, System.nanoTime() - startNanos);
+        snapshotTrigger.recordEntry(sizeBytes, getThreadCpuNanos() - startNanos);
         appliedIndex = entry.getIndex();
     }
 
@@ -121,14 +124,15 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
-            long startNanos = System.nanoTime();
             boolean saved = context.runOrFail(() -> BackgroundRunner.runTask(() -> {
+                long startNanos = getThreadCpuNanos();
                 task.writeTo(new BuilderSink(builder));
+                // The commit archives the log, which costs the same at any snapshot interval.
+                snapshotTrigger.recordSnapshot(getThreadCpuNanos() - startNanos);
                 waitUntilDurable(position);
                 builder.commitSnapshot();
                 return position;
             }));
-            snapshotTrigger.recordSnapshot(System.nanoTime() - startNanos);
             done.run(saved ? Status.OK() : createStoppedStatus());
         });
     }
@@ -148,9 +152,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         snapshotTrigger.resetThresholds();
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> {
-            long startNanos = System.nanoTime();
+            long startNanos = getThreadCpuNanos();
             stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
-            snapshotTrigger.recordSnapshot(System.nanoTime() - startNanos);
+            snapshotTrigger.recordSnapshot(getThreadCpuNanos() - startNanos);
             appliedIndex = snapshot.getPosition().index();
         });
     }
@@ -186,6 +190,11 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public void onError(RaftException error) {
         context.termination().complete(new IOException("Raft error: " + error.getStatus(), error));
+    }
+
+    /** Unlike elapsed time, this does not depend on the node's load or the thread's priority. */
+    private static long getThreadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     private static Status createStoppedStatus() {
