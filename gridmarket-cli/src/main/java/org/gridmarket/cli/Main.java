@@ -1,5 +1,7 @@
 package org.gridmarket.cli;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.gridmarket.cli.cluster.ClusterCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.DeviceCommand;
@@ -63,6 +65,16 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
+                    Exception cause =
+                            exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
+                    if (cause instanceof IOException) {
+                        // The message of a subclass, such as AccessDeniedException, is often only a path.
+                        commandLine
+                                .getErr()
+                                .println("error: "
+                                        + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
+                        return EXIT_FAILED_CHECK;
+                    }
                     if (!(exception instanceof InvalidInputException)) {
                         throw exception;
                     }

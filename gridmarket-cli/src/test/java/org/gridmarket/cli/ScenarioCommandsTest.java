@@ -3,6 +3,8 @@ package org.gridmarket.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -37,6 +39,22 @@ class ScenarioCommandsTest {
         assertThat(runWithOutput("import", "prices", prices.toString())).isZero();
 
         assertThat(Files.readString(directory.resolve("supply.csv"))).endsWith(",g1,2027-01-12T18:00:00Z,-4.50,3\n");
+    }
+
+    @Test
+    void anIoErrorIsOneLineWithoutAStackTrace() throws IOException {
+        Files.createDirectories(directory.resolve("network.csv/child"));
+        StringWriter errors = new StringWriter();
+
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errors, true))
+                .execute("generate", "ample", "--scale=0.00001", "--output-directory=" + directory);
+
+        assertThat(exitCode).isEqualTo(Main.EXIT_FAILED_CHECK);
+        assertThat(errors.toString())
+                .startsWith("error: ")
+                .contains("network.csv")
+                .hasLineCount(1);
     }
 
     @ParameterizedTest
