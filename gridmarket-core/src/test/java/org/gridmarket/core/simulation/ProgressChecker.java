@@ -31,8 +31,8 @@ import org.gridmarket.core.view.Quote;
  * The liveness invariants. They need a healthy network and equal market clocks.
  *
  * <p>Two markets cannot commit atomically. Flows that net against each other therefore change in turns, and no safe turn
- * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout grows
- * in inverse proportion to that step. With a step of 0 W, any progress would break a limit, so none is due.
+ * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout is the
+ * time for the largest limit to pass in such steps. With a step of 0 W, any progress would break a limit, so none is due.
  */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
@@ -44,6 +44,9 @@ final class ProgressChecker {
     private static final long MIN_WINDOW_MILLIS = 38_000;
 
     private static final long MIN_STEP_WATTS = 500;
+
+    /** The time for both sides to rebuild a curve, release a step and use a grant. */
+    private static final long TURN_SECONDS = 2;
 
     private static final long MIN_DEADBAND_WATTS = 200;
 
@@ -75,7 +78,10 @@ final class ProgressChecker {
             Invariant invariant, boolean condition, LongSupplier stepWatts, Supplier<String> message) {
         long watts = condition ? 0 : Math.min(MIN_STEP_WATTS, stepWatts.getAsLong());
         if (watts > 0) {
-            violations.add(new Violation(invariant, TIMEOUT_SECONDS * MIN_STEP_WATTS / watts, message));
+            violations.add(new Violation(
+                    invariant,
+                    watts == MIN_STEP_WATTS ? TIMEOUT_SECONDS : TURN_SECONDS * RandomWorkload.MAX_LIMIT_WATTS / watts,
+                    message));
         }
     }
 

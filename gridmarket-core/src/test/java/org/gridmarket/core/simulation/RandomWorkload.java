@@ -26,6 +26,7 @@ import org.gridmarket.core.view.DeviceDetail;
 /** A random tree with tight limits, and random commands and operator changes for it. */
 public final class RandomWorkload {
     static final String ROOT_ID = "node-0";
+    static final int MAX_LIMIT_WATTS = 30_000;
     private static final int MAX_NODE_COUNT = 9;
     private static final int MAX_LEVEL_COUNT = 5;
 
@@ -71,7 +72,7 @@ public final class RandomWorkload {
     }
 
     private long drawLimitWatts() {
-        return random.drawChance(6) ? 0 : random.drawInt(1000, 30_000);
+        return random.drawChance(6) ? 0 : random.drawInt(1000, MAX_LIMIT_WATTS);
     }
 
     private Operation drawForecast(String nodeId, long nowMillis) {
