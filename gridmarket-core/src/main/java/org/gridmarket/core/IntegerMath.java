@@ -13,6 +13,11 @@ public final class IntegerMath {
         return Math.max(minimum, Math.min(maximum, value));
     }
 
+    public static boolean sumOverflows(long first, long second) {
+        long sum = first + second;
+        return ((first ^ sum) & (second ^ sum)) < 0;
+    }
+
     /** Returns {@code value * numerator / denominator} rounded down, for a positive denominator, without overflow. */
     public static long scale(long value, long numerator, long denominator) {
         long product = value * numerator;

@@ -1,6 +1,7 @@
 package org.gridmarket.core;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /**
@@ -57,6 +58,10 @@ public final class Units {
 
     public static BigDecimal toPounds(long amount) {
         return BigDecimal.valueOf(amount, MONEY_DIGITS);
+    }
+
+    public static BigDecimal toPounds(BigInteger amount) {
+        return new BigDecimal(amount, MONEY_DIGITS);
     }
 
     private static long scaleToLong(BigDecimal value, int digits, RoundingMode roundingMode) {

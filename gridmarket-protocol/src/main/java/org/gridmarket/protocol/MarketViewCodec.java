@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -118,15 +119,19 @@ public final class MarketViewCodec {
 
     private static ViewProto.Money encodeMoney(Money money) {
         return ViewProto.Money.newBuilder()
-                .setCharged(money.charged())
-                .setPaidToDevices(money.paidToDevices())
-                .setPaidToSupply(money.paidToSupply())
-                .setRent(money.rent())
+                .setCharged(money.charged().toString())
+                .setPaidToDevices(money.paidToDevices().toString())
+                .setPaidToSupply(money.paidToSupply().toString())
+                .setRent(money.rent().toString())
                 .build();
     }
 
     private static Money decodeMoney(ViewProto.Money money) {
-        return new Money(money.getCharged(), money.getPaidToDevices(), money.getPaidToSupply(), money.getRent());
+        return new Money(
+                new BigInteger(money.getCharged()),
+                new BigInteger(money.getPaidToDevices()),
+                new BigInteger(money.getPaidToSupply()),
+                new BigInteger(money.getRent()));
     }
 
     private static ViewProto.ChangeStatus encodeChangeStatus(ChangeStatus status) {

@@ -60,13 +60,12 @@ public final class Summary {
         public static final int DEVICE_COUNT = 3;
         public static final int LIVE_ORDER_COUNT = 4;
         public static final int QUEUED_ORDER_COUNT = 5;
-        public static final int CHARGED = 6;
-        public static final int PAID_TO_DEVICES = 7;
-        public static final int PAID_TO_SUPPLY = 8;
-        public static final int RENT = 9;
+
+        /** By account, the high and the low 32 bits of the cumulative money. Summed apart, neither overflows. */
+        public static final int MONEY = 6;
 
         /** By direction, the daily energy that is typical of the enrolled devices. */
-        public static final int TYPICAL_DAILY_WH = 10;
+        public static final int TYPICAL_DAILY_WH = MONEY + 8;
 
         /** By {@link #toGroup group}, the decayed demand. */
         public static final int DEMAND_WH = TYPICAL_DAILY_WH + 2;

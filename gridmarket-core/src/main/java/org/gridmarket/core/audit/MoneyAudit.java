@@ -2,11 +2,13 @@ package org.gridmarket.core.audit;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
@@ -30,11 +32,35 @@ public final class MoneyAudit {
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
 
     private static final class Accounts {
-        long charged;
-        long paidToDevices;
-        long paidToSupply;
-        long rent;
+        final Sum charged = new Sum();
+        final Sum paidToDevices = new Sum();
+        final Sum paidToSupply = new Sum();
+        final Sum rent = new Sum();
+        Money openingBalance = Money.ZERO;
         Money reported = Money.ZERO;
+
+        Money toMoney() {
+            return openingBalance.plus(
+                    new Money(charged.getValue(), paidToDevices.getValue(), paidToSupply.getValue(), rent.getValue()));
+        }
+    }
+
+    /** An exact sum that allocates only when a long would overflow. */
+    private static final class Sum {
+        private BigInteger carried = BigInteger.ZERO;
+        private long partial;
+
+        void add(long amount) {
+            if (IntegerMath.sumOverflows(partial, amount)) {
+                carried = getValue();
+                partial = 0;
+            }
+            partial += amount;
+        }
+
+        BigInteger getValue() {
+            return carried.add(BigInteger.valueOf(partial));
+        }
     }
 
     public MoneyAudit(Violations violations) {
@@ -62,10 +88,7 @@ public final class MoneyAudit {
     /** Receives the totals of the postings that were made before the audit starts. */
     public void addOpeningBalance(SettlementRow row) {
         Accounts accounts = getAccounts(getLedger(row.nodeId()), row.slotStartMillis());
-        accounts.charged += row.money().charged();
-        accounts.paidToDevices += row.money().paidToDevices();
-        accounts.paidToSupply += row.money().paidToSupply();
-        accounts.rent += row.money().rent();
+        accounts.openingBalance = accounts.openingBalance.plus(row.money());
     }
 
     public void accept(Posting posting) {
@@ -75,11 +98,13 @@ public final class MoneyAudit {
             return;
         }
         long energyCost = posting.energyWh() * posting.energyPrice();
-        getAccounts(path.get(path.size() - 1), posting.slotStartMillis()).paidToSupply += energyCost;
+        getAccounts(path.get(path.size() - 1), posting.slotStartMillis())
+                .paidToSupply
+                .add(energyCost);
         long totalRent = 0;
         for (int depth = 0; depth < path.size(); depth++) {
             long rent = posting.rentByDepth().get(depth);
-            getAccounts(path.get(depth), posting.slotStartMillis()).rent += rent;
+            getAccounts(path.get(depth), posting.slotStartMillis()).rent.add(rent);
             totalRent += rent;
         }
         if (posting.deviceAmount() != energyCost + totalRent) {
@@ -93,9 +118,9 @@ public final class MoneyAudit {
             Accounts accounts = getAccounts(ledger, event.getChangeStartMillis(index) / slotMillis * slotMillis);
             boolean isBuy = (event.getChangePowerWatts(index) > 0) == (event.getChangeKind(index) == FillKind.FILL);
             if (isBuy) {
-                accounts.charged += event.getChangeAmount(index);
+                accounts.charged.add(event.getChangeAmount(index));
             } else {
-                accounts.paidToDevices -= event.getChangeAmount(index);
+                accounts.paidToDevices.add(-event.getChangeAmount(index));
             }
         }
     }
@@ -109,17 +134,16 @@ public final class MoneyAudit {
     /** Ends the audit. {@code remainingRows} and the rows accepted before must cover exactly the events received. */
     public void compare(List<SettlementRow> remainingRows) {
         remainingRows.forEach(this::accept);
-        Map<Long, Long> imbalanceBySlot = new HashMap<>();
+        Map<Long, BigInteger> imbalanceBySlot = new HashMap<>();
         ledgersByNodeId.forEach((nodeId, ledger) -> {
             for (Long2ObjectMap.Entry<Accounts> entry : ledger.long2ObjectEntrySet()) {
                 Accounts accounts = entry.getValue();
                 compareAccounts(nodeId, entry.getLongKey(), accounts);
-                long imbalance = accounts.charged - accounts.paidToDevices - accounts.paidToSupply - accounts.rent;
-                imbalanceBySlot.merge(entry.getLongKey(), imbalance, Long::sum);
+                imbalanceBySlot.merge(entry.getLongKey(), accounts.toMoney().computeImbalance(), BigInteger::add);
             }
         });
         imbalanceBySlot.forEach((slotStartMillis, imbalance) -> {
-            if (imbalance != 0) {
+            if (imbalance.signum() != 0) {
                 violations.add(
                         Check.MONEY,
                         "in slot " + Instant.ofEpochMilli(slotStartMillis) + ", charges exceed payments plus rent by "
@@ -129,7 +153,7 @@ public final class MoneyAudit {
     }
 
     private void compareAccounts(String nodeId, long slotStartMillis, Accounts accounts) {
-        Money recomputed = new Money(accounts.charged, accounts.paidToDevices, accounts.paidToSupply, accounts.rent);
+        Money recomputed = accounts.toMoney();
         if (!recomputed.equals(accounts.reported)) {
             violations.add(
                     Check.MONEY,

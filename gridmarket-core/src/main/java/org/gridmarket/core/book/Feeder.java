@@ -11,7 +11,6 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -168,14 +167,11 @@ public final class Feeder implements Allocator {
     }
 
     private void reportTotals(Link link) {
-        Money money = book.ledger.getTotals();
+
         link.setOutgoingHeader(Summary.Header.FINAL_SECOND, horizon.getStartSecond(0));
         link.setOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT, book.orders.getLiveCount());
         link.setOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT, book.orders.getQueuedCount());
-        link.setOutgoingHeader(Summary.Header.CHARGED, money.charged());
-        link.setOutgoingHeader(Summary.Header.PAID_TO_DEVICES, money.paidToDevices());
-        link.setOutgoingHeader(Summary.Header.PAID_TO_SUPPLY, money.paidToSupply());
-        link.setOutgoingHeader(Summary.Header.RENT, money.rent());
+        book.ledger.report(link);
         enrolment.report(link);
         book.history.report(link);
     }

@@ -20,7 +20,6 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
-import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -262,8 +261,7 @@ public final class Clearing implements Allocator {
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
             totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
             for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
-                long value = child.getLink().getIncomingHeader(field);
-                totals[field] = Money.addSaturating(totals[field], value);
+                totals[field] += child.getLink().getIncomingHeader(field);
             }
         }
         for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {

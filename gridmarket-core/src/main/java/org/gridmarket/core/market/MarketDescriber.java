@@ -13,7 +13,7 @@ import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.ServiceLevel;
-import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 import org.gridmarket.core.view.ChangeStatus;
@@ -100,17 +100,13 @@ final class MarketDescriber {
                 .map(level -> ScarcityOutlook.computeOwnShortfallPpm(
                         boundary, Summary.Header.toGroup(Direction.IMPORT, level.ordinal())))
                 .toList();
-        Money money = new Money(
-                link.getOutgoingHeader(Summary.Header.CHARGED),
-                link.getOutgoingHeader(Summary.Header.PAID_TO_DEVICES),
-                link.getOutgoingHeader(Summary.Header.PAID_TO_SUPPLY),
-                link.getOutgoingHeader(Summary.Header.RENT));
+
         return new MarketDetail(
                 describeOverview(),
                 market.listChildIds(),
                 capacity.getMarginWatts(),
                 shortfalls,
-                money,
+                Ledger.readReportedTotals(link),
                 link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)

@@ -1,6 +1,7 @@
 package org.gridmarket.core.settlement;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +9,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -17,6 +22,8 @@ import org.gridmarket.core.time.Horizon;
 /**
  * A feeder's accounts by slot: its devices' charges and payments, the supplier, and the rent of each market from the
  * root to the feeder. A slot's row is final when the slot closes, and is then kept packed for the retention period.
+ *
+ * <p>An account is a long that wraps. Its <i>carry</i> counts the wraps, so the balance is {@code carry * 2^64 + account}.
  */
 public final class Ledger {
     private static final int CHARGED = 0;
@@ -32,7 +39,11 @@ public final class Ledger {
     /** By epoch day, an encoded array that holds each closed slot's start second followed by its accounts. */
     private final NavigableMap<Long, byte[]> closedSlotsByDay = new TreeMap<>();
 
+    /** By start second, the carries of the open and retained slots in which an account has wrapped. */
+    private final NavigableMap<Long, long[]> carriesBySlot = new TreeMap<>();
+
     private long[] totals;
+    private long[] totalCarries;
 
     /** @param pathIds the markets from the root down to the feeder */
     public Ledger(Horizon horizon, List<String> pathIds) {
@@ -41,6 +52,7 @@ public final class Ledger {
         accountCount = RENT_BY_DEPTH + pathIds.size();
         openSlots = new Table(horizon.getSlotCount(), accountCount * 2);
         totals = new long[accountCount];
+        totalCarries = new long[accountCount];
     }
 
     /** Posts {@code amount}, which is positive when the device pays. */
@@ -57,13 +69,22 @@ public final class Ledger {
     }
 
     private void post(int slot, int account, long amount) {
-        if (amount != 0) {
-            openSlots.addLong(slot, account * 2, amount);
-            totals[account] = Money.addSaturating(totals[account], amount);
+        if (amount == 0) {
+            return;
         }
+        long balance = openSlots.getLong(slot, account * 2);
+        openSlots.setLong(slot, account * 2, balance + amount);
+        if (IntegerMath.sumOverflows(balance, amount)) {
+            carriesBySlot.computeIfAbsent(horizon.getStartSecond(slot), second -> new long[accountCount])[account] +=
+                    Long.signum(amount);
+        }
+        if (IntegerMath.sumOverflows(totals[account], amount)) {
+            totalCarries[account] += Long.signum(amount);
+        }
+        totals[account] += amount;
     }
 
-    /** Returns the slot's rent accounts by depth. */
+    /** Returns the slot's rent accounts by depth, without their carries. The difference across one trade is exact. */
     public long[] copyRents(int slot) {
         return Arrays.copyOfRange(copyAccounts(slot), RENT_BY_DEPTH, accountCount);
     }
@@ -74,20 +95,47 @@ public final class Ledger {
         return accounts;
     }
 
-    /** Returns the totals of all slots so far, with the rent of all markets together. */
-    public Money getTotals() {
-        long rent = 0;
-        for (int account = RENT_BY_DEPTH; account < accountCount; account++) {
-            rent = Money.addSaturating(rent, totals[account]);
+    /** Writes the totals of all slots so far to the summary, with the rent of all markets together. */
+    public void report(Link link) {
+        for (int account = 0; account < RENT_BY_DEPTH; account++) {
+            reportSum(link, account, account + 1);
         }
-        return new Money(totals[CHARGED], totals[PAID_TO_DEVICES], totals[PAID_TO_SUPPLY], rent);
+        reportSum(link, RENT_BY_DEPTH, accountCount);
+    }
+
+    private void reportSum(Link link, int firstAccount, int endAccount) {
+        long high = 0;
+        long low = 0;
+        for (int account = firstAccount; account < endAccount; account++) {
+            high += (totalCarries[account] << Integer.SIZE) + (totals[account] >> Integer.SIZE);
+            low += Integer.toUnsignedLong((int) totals[account]);
+        }
+        link.setOutgoingHeader(Summary.Header.MONEY + 2 * firstAccount, high);
+        link.setOutgoingHeader(Summary.Header.MONEY + 2 * firstAccount + 1, low);
+    }
+
+    /** Returns the totals in the summary that a feeder or any ancestor sends on {@code link}. */
+    public static Money readReportedTotals(Link link) {
+        return toMoney(
+                account -> BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account))
+                        .shiftLeft(Integer.SIZE)
+                        .add(BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account + 1))),
+                RENT_BY_DEPTH);
+    }
+
+    private static Money toMoney(IntFunction<BigInteger> balances, int rentAccount) {
+        return new Money(
+                balances.apply(CHARGED),
+                balances.apply(PAID_TO_DEVICES),
+                balances.apply(PAID_TO_SUPPLY),
+                balances.apply(rentAccount));
     }
 
     /** Closes slot 0 and passes its final rows to {@code onSettled}. */
     public void closeSlot(Consumer<SettlementRow> onSettled) {
         long[] accounts = copyAccounts(0);
         long day = horizon.getStartSecond(0) / Horizon.SECONDS_PER_DAY;
-        if (!Arrays.equals(accounts, new long[accountCount])) {
+        if (!Arrays.equals(accounts, new long[accountCount]) || carriesBySlot.containsKey(horizon.getStartSecond(0))) {
             emitRows(horizon.getStartMillis(0), accounts, onSettled);
             byte[] packed = closedSlotsByDay.get(day);
             LongArrayList values = packed == null ? new LongArrayList() : LongArrayList.wrap(unpack(packed));
@@ -97,9 +145,9 @@ public final class Ledger {
             writer.transfer(values.toLongArray());
             closedSlotsByDay.put(day, writer.drainToArray());
         }
-        closedSlotsByDay
-                .headMap(day - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS))
-                .clear();
+        long firstDay = day - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
+        closedSlotsByDay.headMap(firstDay).clear();
+        carriesBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
         openSlots.shiftRows(1);
     }
 
@@ -129,11 +177,14 @@ public final class Ledger {
     }
 
     private void emitRows(long startMillis, long[] accounts, Consumer<SettlementRow> consumer) {
+        long[] carries = carriesBySlot.getOrDefault(startMillis / 1000, new long[accountCount]);
+        IntFunction<BigInteger> balances = account ->
+                BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
         for (int depth = 0; depth < pathIds.size(); depth++) {
-            long rent = accounts[RENT_BY_DEPTH + depth];
             Money money = depth == pathIds.size() - 1
-                    ? new Money(accounts[CHARGED], accounts[PAID_TO_DEVICES], accounts[PAID_TO_SUPPLY], rent)
-                    : new Money(0, 0, 0, rent);
+                    ? toMoney(balances, RENT_BY_DEPTH + depth)
+                    : new Money(
+                            BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, balances.apply(RENT_BY_DEPTH + depth));
             if (!money.equals(Money.ZERO)) {
                 consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
             }
@@ -151,6 +202,8 @@ public final class Ledger {
     public void transfer(Codec codec) {
         openSlots.transfer(codec);
         codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);
+        codec.transferMap(carriesBySlot, new long[0], codec::transfer);
         totals = codec.transfer(totals);
+        totalCarries = codec.transfer(totalCarries);
     }
 }

@@ -8,10 +8,17 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.math.BigInteger;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.Explanation;
@@ -40,8 +47,8 @@ class SettlementTest {
         TestGrid grid = createCongestedTree(bindingNodeId, shardCount);
 
         assertThat(grid.listSettlement())
-                .filteredOn(row -> row.money().rent() != 0)
-                .extracting(SettlementRow::nodeId, row -> row.money().rent())
+                .filteredOn(row -> row.money().rent().signum() != 0)
+                .extracting(SettlementRow::nodeId, row -> row.money().rent().longValueExact())
                 .containsExactly(tuple(bindingNodeId, 3000L * 4900));
         assertThat(grid.explainOrder("a").slots())
                 .extracting(Explanation.Slot::constraint, Explanation.Slot::bindingNodeId)
@@ -66,6 +73,47 @@ class SettlementTest {
         assertThat(grid.getMarket("gsp").finalBeforeMillis()).isEqualTo(toSlotMillis(2));
         assertThat(grid.getMarket("gsp").money()).isEqualTo(new Money(50_000_000, 20_000_000, 30_000_000, 0));
         assertThat(grid.getSettledRows()).hasSize(2).containsExactlyInAnyOrderElementsOf(grid.listSettlement());
+    }
+
+    /** Each round trip buys the largest fill at the highest price, and releases it at the lowest. */
+    @Test
+    void accountsStayExactBeyondTheRangeOfLong() {
+        TestGrid grid = GridBuilder.describeTree(Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS)
+                .set(Parameter.HORIZON_HOURS, 1)
+                .build();
+        List<String> deviceIds =
+                IntStream.range(0, 40).mapToObj(index -> "plant-" + index).toList();
+        deviceIds.forEach(
+                id -> grid.enrolDevice(new Device(id, id, "left", DeviceKind.BATTERY, Limits.MAX_DEVICE_WATTS, 0)));
+        long energyWh = Limits.MAX_DEVICE_WATTS / 2;
+        int roundCount = 100;
+        for (int round = 0; round < roundCount; round++) {
+            for (Action action : List.of(Action.PLACE, Action.CANCEL)) {
+                grid.setPrice("gsp", 1, action == Action.PLACE ? Limits.MAX_PRICE : -Limits.MAX_PRICE);
+                grid.runTicks(4);
+                for (String deviceId : deviceIds) {
+                    grid.submit(
+                            deviceId,
+                            action,
+                            "order-" + round,
+                            buy(energyWh).withPower(Limits.MAX_DEVICE_WATTS),
+                            Command.NO_QUOTE);
+                }
+                grid.runTicks(4);
+            }
+        }
+        grid.getShard("left").restart();
+        grid.advanceTo(toSlotMillis(2));
+
+        BigInteger charged = BigInteger.valueOf(2 * energyWh * Limits.MAX_PRICE)
+                .multiply(BigInteger.valueOf((long) roundCount * deviceIds.size()));
+        Money expected = new Money(charged, BigInteger.ZERO, charged, BigInteger.ZERO);
+        assertThat(charged.bitLength()).isGreaterThan(Long.SIZE);
+        assertThat(grid.getSettledRows())
+                .containsExactly(new SettlementRow(toSlotMillis(1), "left", expected))
+                .isEqualTo(grid.listSettlement());
+        assertThat(grid.getMarket("gsp").money()).isEqualTo(expected);
+        grid.finishAudit();
     }
 
     @Test

@@ -59,9 +59,10 @@ final class MoneyCheck implements Consumer<Observation> {
         Map<Long, Long> imbalancesBySlot = new HashMap<>();
         for (SettlementRow row : settlement.rows()) {
             Money money = row.money();
-            long netCharge = money.charged() - money.paidToDevices();
+            long netCharge = money.charged().subtract(money.paidToDevices()).longValueExact();
             netCharges.merge(new Account(row.nodeId(), row.slotStartMillis()), -netCharge, Long::sum);
-            imbalancesBySlot.merge(row.slotStartMillis(), netCharge - money.paidToSupply() - money.rent(), Long::sum);
+            imbalancesBySlot.merge(
+                    row.slotStartMillis(), money.computeImbalance().longValueExact(), Long::sum);
         }
         netCharges.forEach((account, difference) -> findings.checkThat(
                 Promise.MONEY,

@@ -1,9 +1,12 @@
 package org.gridmarket.scenario.result;
 
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.scenario.TemporaryDirectory;
@@ -37,8 +40,10 @@ public final class SettlementWriter {
     private static void writeRow(CsvOutput output, long slotStartMillis, String nodeId, Money money) {
         if (!money.equals(Money.ZERO)) {
             output.addTime(slotStartMillis).addText(nodeId);
-            output.addPounds(money.charged()).addPounds(money.paidToDevices());
-            output.addPounds(money.paidToSupply()).addPounds(money.rent());
+            for (BigInteger amount :
+                    List.of(money.charged(), money.paidToDevices(), money.paidToSupply(), money.rent())) {
+                output.addEncoded(Units.toPounds(amount).toPlainString().getBytes(StandardCharsets.US_ASCII));
+            }
             output.endRow();
         }
     }

@@ -37,6 +37,8 @@ final class TestCommands {
     }
 
     static long sumCharges(List<SettlementRow> rows) {
-        return rows.stream().mapToLong(row -> row.money().charged()).sum();
+        return rows.stream()
+                .mapToLong(row -> row.money().charged().longValueExact())
+                .sum();
     }
 }

@@ -40,9 +40,10 @@ final class ChargeAudit {
         Map<Long, Long> imbalanceBySlot = new TreeMap<>();
         for (SettlementRow row : rows) {
             Money money = row.money();
-            long netCharge = money.charged() - money.paidToDevices();
+            long netCharge = money.charged().subtract(money.paidToDevices()).longValueExact();
             addCharge(getNetCharges(row.nodeId()), row.slotStartMillis(), -netCharge);
-            imbalanceBySlot.merge(row.slotStartMillis(), netCharge - money.paidToSupply() - money.rent(), Long::sum);
+            imbalanceBySlot.merge(
+                    row.slotStartMillis(), money.computeImbalance().longValueExact(), Long::sum);
         }
         netChargesByNodeId.keySet().removeAll(otherFeederIds);
         netChargesByNodeId.forEach((nodeId, differences) -> Arrays.stream(differences)

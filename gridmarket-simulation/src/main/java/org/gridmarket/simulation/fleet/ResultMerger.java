@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,22 +60,22 @@ public final class ResultMerger {
     }
 
     private static SettlementRow parseSettlementRow(CsvTable row) {
-        long[] amounts = SETTLEMENT_COLUMNS.stream()
+        BigInteger[] amounts = SETTLEMENT_COLUMNS.stream()
                 .skip(2)
-                .mapToLong(column -> row.getNumber(column, ResultMerger::toAmount))
-                .toArray();
+                .map(column -> parseAmount(row, column))
+                .toArray(BigInteger[]::new);
         return new SettlementRow(
                 row.getTime("slot_start"),
                 row.getId("node_id"),
                 new Money(amounts[0], amounts[1], amounts[2], amounts[3]));
     }
 
-    private static long toAmount(BigDecimal pounds) {
-        try {
-            return pounds.scaleByPowerOfTen(Units.toPounds(1).scale()).longValueExact();
-        } catch (ArithmeticException exception) {
-            throw new InvalidInputException("amount " + pounds + " is out of range or has over 8 decimals", exception);
+    private static BigInteger parseAmount(CsvTable row, String column) { BigDecimal pounds = row.getDecimal(column);
+        int digitCount = Units.toPounds(1).scale();
+        if (pounds.scale() < 0 || pounds.scale() > digitCount) {
+            throw row.createError(column, "expected no exponent and at most " + digitCount + " decimals");
         }
+        return pounds.setScale(digitCount).unscaledValue();
     }
 
     private static void mergeFills(List<FillsReader> readers, Path outputDirectory) throws IOException {

@@ -90,10 +90,10 @@ public final class EventTotals {
     }
 
     void add(SettlementRow row) {
-        charged.add(row.slotStartMillis(), row.money().charged());
-        paidToDevices.add(row.slotStartMillis(), row.money().paidToDevices());
-        paidToSupply.add(row.slotStartMillis(), row.money().paidToSupply());
-        rent.add(row.slotStartMillis(), row.money().rent());
+        charged.add(row.slotStartMillis(), row.money().charged().longValueExact());
+        paidToDevices.add(row.slotStartMillis(), row.money().paidToDevices().longValueExact());
+        paidToSupply.add(row.slotStartMillis(), row.money().paidToSupply().longValueExact());
+        rent.add(row.slotStartMillis(), row.money().rent().longValueExact());
     }
 
     void addAll(EventTotals other) {

@@ -16,7 +16,7 @@ public final class SlotSeries {
     }
 
     public long computeSum() {
-        return values.longStream().sum();
+        return values.longStream().reduce(0, Math::addExact);
     }
 
     /** Adds {@code value} to the slot that contains {@code timeMillis}. */
@@ -36,6 +36,6 @@ public final class SlotSeries {
         while (values.size() <= slotIndex) {
             values.add(0);
         }
-        values.elements()[slotIndex] += value;
+        values.set(slotIndex, Math.addExact(values.getLong(slotIndex), value));
     }
 }
