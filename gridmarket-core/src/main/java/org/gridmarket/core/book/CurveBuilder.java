@@ -86,8 +86,7 @@ final class CurveBuilder {
         for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
                 slots.set(slot);
-                // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
-                book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
+                
             }
         }
         return slots;
@@ -230,7 +229,11 @@ final class CurveBuilder {
                 && book.maker.setGateLevel(row, curve.findRentLevel(book.boundary.getOwnLimit(row)))) {
             book.offers.refresh(slot);
         }
-        curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
+        if (queuedWatts > 0 && horizon.hasReachedGate(slot) && queuedWatts <= book.offers.getFreeWatts(row)) {
+// Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
+book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
+}
+curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
     }

@@ -78,7 +78,10 @@ final class Child {
         return getSummary(row, Summary.FLOOR) > getAllowance(row);
     }
 
-    boolean isDeadlocked(int row) {
+    /** Returns the headroom in {@code row} that curtailments in the opposite direction will take. */
+long getRequiredWatts(int row) { return Math.max(0, getSummary(row, Summary.FLOOR) - getSummary(row, Summary.POSITION)); }
+
+boolean isDeadlocked(int row) {
         return getSummary(row, Summary.DEADLOCK_COUNT) > 0;
     }
 

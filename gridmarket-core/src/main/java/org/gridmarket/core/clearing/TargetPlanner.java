@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import org.gridmarket.core.time.Horizon;
 import java.util.Arrays;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
@@ -147,6 +148,8 @@ final class TargetPlanner {
         if (child.isTargetMandatory(row)) {
             watts = Math.min(watts, child.getTarget(row));
         }
-        return Math.max(watts, Math.min(floor, 0));
+        // So is a cut that waits for headroom in the opposite direction.
+watts = Math.min(watts, floor - child.getRequiredWatts(Horizon.toOppositeRow(row)));
+return Math.max(watts, Math.min(floor, 0));
     }
 }
