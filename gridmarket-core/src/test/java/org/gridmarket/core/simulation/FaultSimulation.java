@@ -5,7 +5,7 @@ import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
 
 /** One deterministic run: a random tree on up to four shards under random input and faults, then healing. */
-final class FaultSimulation {
+public final class FaultSimulation {
     static final int STEP_COUNT = 400;
 
     private final RandomChoices random;
@@ -13,19 +13,20 @@ final class FaultSimulation {
     private final TestGrid grid;
     private final FaultInjector faults;
 
-    FaultSimulation(long seed) {
+    public FaultSimulation(long seed) {
         random = new RandomChoices(seed);
         workload = new RandomWorkload(random, random.drawInt(1, 4));
         grid = workload.getGrid();
         faults = new FaultInjector(random, grid);
+if (seed % 16 == 0) { workload.addIdleMarkets(); } else if (seed % 16 == 1) { workload.addLongQueue(); }
     }
 
-    TestGrid getGrid() {
+    public TestGrid getGrid() {
         return grid;
     }
 
     /** Throws at the first violation of an {@link Invariant}. */
-    void runSteps() {
+    public void runSteps() {
         grid.getNetwork().setPolicy(faults);
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();
