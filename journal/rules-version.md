@@ -23,5 +23,6 @@ into a refusal.
   now hides entries of other rules from Raft, so that replica receives the snapshot.
 - Replay needs the state at the boundary. The first snapshot under new rules keeps its predecessor for the archive's retention.
 
-Nothing detects a change of behaviour that leaves `MarketShard.RULES_VERSION` unchanged. `GoldenSnapshotTest` guards only the
-stored layout.
+`GoldenSnapshotTest` pins `MarketShard.RULES_VERSION` to a SHA-256 of the events, settlement and final state of 20 fault
+simulations. A change of behaviour that those seeds reach fails it. So does a change to the simulation's own workload, which
+needs only a new digest.

@@ -86,7 +86,6 @@ final class CurveBuilder {
         for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
                 slots.set(slot);
-                
             }
         }
         return slots;
@@ -230,10 +229,10 @@ final class CurveBuilder {
             book.offers.refresh(slot);
         }
         if (queuedWatts > 0 && horizon.hasReachedGate(slot) && queuedWatts <= book.offers.getFreeWatts(row)) {
-// Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
-book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
-}
-curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
+            // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
+            book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
+        }
+        curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
     }

@@ -79,9 +79,11 @@ final class Child {
     }
 
     /** Returns the headroom in {@code row} that curtailments in the opposite direction will take. */
-long getRequiredWatts(int row) { return Math.max(0, getSummary(row, Summary.FLOOR) - getSummary(row, Summary.POSITION)); }
+    long getRequiredWatts(int row) {
+        return Math.max(0, getSummary(row, Summary.FLOOR) - getSummary(row, Summary.POSITION));
+    }
 
-boolean isDeadlocked(int row) {
+    boolean isDeadlocked(int row) {
         return getSummary(row, Summary.DEADLOCK_COUNT) > 0;
     }
 

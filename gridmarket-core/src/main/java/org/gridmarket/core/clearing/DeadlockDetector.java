@@ -28,11 +28,13 @@ final class DeadlockDetector {
     boolean isDeadlocked(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long stepWatts = getHeadroomWatts(row) + getHeadroomWatts(oppositeRow);
-if (stepWatts < 0) {
-// Turns would only move the excess from one direction to the other.
-return hasWaitingCurtailment(row) || hasWaitingCurtailment(oppositeRow);
-}
-return stepWatts < Capacity.CURTAILMENT_STEP_WATTS && hasWaitingCurtailment(row) && hasWaitingCurtailment(oppositeRow);
+        if (stepWatts < 0) {
+            // Turns would only move the excess from one direction to the other.
+            return hasWaitingCurtailment(row) || hasWaitingCurtailment(oppositeRow);
+        }
+        return stepWatts < Capacity.CURTAILMENT_STEP_WATTS
+                && hasWaitingCurtailment(row)
+                && hasWaitingCurtailment(oppositeRow);
     }
 
     /** Returns whether the slot of {@code row} is deadlocked at this market or at a descendant. */

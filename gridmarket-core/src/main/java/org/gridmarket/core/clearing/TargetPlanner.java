@@ -1,10 +1,10 @@
 package org.gridmarket.core.clearing;
 
-import org.gridmarket.core.time.Horizon;
 import java.util.Arrays;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
 
 /** Divides one row of a parent's budget between its children, from their curves. It holds scratch space only. */
 final class TargetPlanner {
@@ -149,7 +149,7 @@ final class TargetPlanner {
             watts = Math.min(watts, child.getTarget(row));
         }
         // So is a cut that waits for headroom in the opposite direction.
-watts = Math.min(watts, floor - child.getRequiredWatts(Horizon.toOppositeRow(row)));
-return Math.max(watts, Math.min(floor, 0));
+        watts = Math.min(watts, floor - child.getRequiredWatts(Horizon.toOppositeRow(row)));
+        return Math.max(watts, Math.min(floor, 0));
     }
 }

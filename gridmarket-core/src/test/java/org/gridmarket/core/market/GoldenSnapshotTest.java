@@ -10,9 +10,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,6 +32,7 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.simulation.FaultSimulation;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
@@ -43,6 +48,8 @@ import org.junit.jupiter.api.Test;
 class GoldenSnapshotTest {
     /** The gzip of the chunks, each after its length as a big-endian int. */
     private static final Path FILE = Path.of("src/test/resources/snapshot-format-1.bin.gz");
+
+    private static final Path DIGEST_FILE = Path.of("src/test/resources/rules-digest.txt");
 
     @Test
     void snapshotOfFormatVersionOneRestoresAndContinues() throws IOException {
@@ -73,6 +80,35 @@ class GoldenSnapshotTest {
                 .map(RecordedEvent.class::cast)
                 .collect(Collectors.toMap(RecordedEvent::deviceId, RecordedEvent::sumEnergyWh, Long::sum));
         assertThat(releasedWhByDeviceId).isEqualTo(Map.of("a", -10_000L, "c", 5000L));
+    }
+
+    /** A log stores inputs, so a replica with other behaviour would recompute other fills from it. */
+    @Test
+    void behaviourChangesOnlyWithRulesVersion() throws IOException, NoSuchAlgorithmException {
+        String actual = "RULES_VERSION " + MarketShard.RULES_VERSION + ": " + computeBehaviourDigest() + "\n";
+        if (Boolean.getBoolean("regenerateGolden")) {
+            Files.writeString(DIGEST_FILE, actual);
+        }
+
+        assertThat(actual)
+                .as(
+                        "digest of the engine's outputs; raise MarketShard.RULES_VERSION if a release has this version, then regenerate")
+                .isEqualTo(Files.readString(DIGEST_FILE));
+    }
+
+    /** Returns the SHA-256 of the events, settlement and final state of fixed fault simulations. */
+    private static String computeBehaviourDigest() throws NoSuchAlgorithmException {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        for (long seed = 1; seed <= 20; seed++) {
+            FaultSimulation simulation = new FaultSimulation(seed);
+            simulation.runSteps();
+            TestGrid grid = simulation.getGrid();
+            digest.update(
+                    List.of(grid.getEvents(), grid.listSettlement()).toString().getBytes(StandardCharsets.UTF_8));
+            grid.getShards()
+                    .forEach(shard -> Snapshots.takeSnapshot(shard.getEngine()).forEach(digest::update));
+        }
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     /** Returns a shard with a settled slot, fairness history, an obligation and a pending release. */

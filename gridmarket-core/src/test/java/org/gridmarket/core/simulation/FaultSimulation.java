@@ -18,7 +18,11 @@ public final class FaultSimulation {
         workload = new RandomWorkload(random, random.drawInt(1, 4));
         grid = workload.getGrid();
         faults = new FaultInjector(random, grid);
-if (seed % 16 == 0) { workload.addIdleMarkets(); } else if (seed % 16 == 1) { workload.addLongQueue(); }
+        if (seed % 16 == 0) {
+            workload.addIdleMarkets();
+        } else if (seed % 16 == 1) {
+            workload.addLongQueue();
+        }
     }
 
     public TestGrid getGrid() {

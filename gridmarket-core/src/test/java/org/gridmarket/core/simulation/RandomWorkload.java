@@ -1,16 +1,16 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.Limits;
-import org.gridmarket.core.fixture.TestShard;
 import static org.gridmarket.core.fixture.TestGrid.START_MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -101,25 +101,26 @@ public final class RandomWorkload {
     }
 
     /** Adds roots that no check sees, so that each shard staggers the reviews of the tree's markets. */
-void addIdleMarkets() {
-for (TestShard shard : grid.getShards()) {
-for (int count = random.drawInt(14, 40); count > 0; count--) {
-NetworkNode node = new NetworkNode("idle-" + count, null, NodeKind.FEEDER, 0, 0);
-grid.applyInput(shard, engine -> engine.apply(new Operation.AddMarket(node, List.of(), List.of())));
-}
-}
-}
+    void addIdleMarkets() {
+        for (TestShard shard : grid.getShards()) {
+            for (int count = random.drawInt(14, 40); count > 0; count--) {
+                NetworkNode node = new NetworkNode("idle-" + count, null, NodeKind.FEEDER, 0, 0);
+                grid.applyInput(shard, engine -> engine.apply(new Operation.AddMarket(node, List.of(), List.of())));
+            }
+        }
+    }
 
-/** Queues orders that no price can fill, so that one feeder spaces out the scans of its queue. */
-void addLongQueue() {
-String deviceId = random.chooseElement(grid.listDeviceIds());
-TestOrder order = TestOrder.buy(1000).withWindow(0, Limits.MAX_TIME_MILLIS).withLimitPrice(-Limits.MAX_PRICE);
-for (int count = random.drawInt(20, 60); count > 0; count--) {
-grid.submit(deviceId, Action.PLACE, "queued-" + count, order, Command.NO_QUOTE);
-}
-}
+    /** Queues orders that no price can fill, so that one feeder spaces out the scans of its queue. */
+    void addLongQueue() {
+        String deviceId = random.chooseElement(grid.listDeviceIds());
+        TestOrder order =
+                TestOrder.buy(1000).withWindow(0, Limits.MAX_TIME_MILLIS).withLimitPrice(-Limits.MAX_PRICE);
+        for (int count = random.drawInt(20, 60); count > 0; count--) {
+            grid.submit(deviceId, Action.PLACE, "queued-" + count, order, Command.NO_QUOTE);
+        }
+    }
 
-/** Submits a place, amendment or cancel. A few are meant to be refused. */
+    /** Submits a place, amendment or cancel. A few are meant to be refused. */
     public void submitCommand() {
         DeviceDetail device = grid.getDevice(random.chooseElement(grid.listDeviceIds()));
         long quoteVersion = random.drawChance(10)

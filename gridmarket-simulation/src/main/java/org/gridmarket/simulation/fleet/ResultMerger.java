@@ -70,7 +70,8 @@ public final class ResultMerger {
                 new Money(amounts[0], amounts[1], amounts[2], amounts[3]));
     }
 
-    private static BigInteger parseAmount(CsvTable row, String column) { BigDecimal pounds = row.getDecimal(column);
+    private static BigInteger parseAmount(CsvTable row, String column) {
+        BigDecimal pounds = row.getDecimal(column);
         int digitCount = Units.toPounds(1).scale();
         if (pounds.scale() < 0 || pounds.scale() > digitCount) {
             throw row.createError(column, "expected no exponent and at most " + digitCount + " decimals");
