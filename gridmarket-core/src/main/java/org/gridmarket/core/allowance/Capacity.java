@@ -207,8 +207,9 @@ public final class Capacity {
      * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
      */
     public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion, boolean hasExcessBelow) {
-        checkDue = computeExcessWatts(exposure) > 0;
-        if (checkDue) {
+        boolean exceeded = computeExcessWatts(exposure) > 0;
+        checkDue &= exceeded;
+        if (exceeded) {
             excessSinceMillis = Math.min(excessSinceMillis, horizon.getClock().getRealMillis());
             return false;
         }
