@@ -299,7 +299,10 @@ public final class Clearing implements Allocator {
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing =
                 sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
-        long budget = boundary.getBudget(row);
+        // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it first.
+        long budget = deadlocks.hasWaitingCurtailment(row)
+                ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
+                : boundary.getBudget(row);
         long[] targets = curtailing
                 ? planner.planCurtailment(row, sum, curtailmentLimit)
                 : planner.planTargets(row, sum, budget);

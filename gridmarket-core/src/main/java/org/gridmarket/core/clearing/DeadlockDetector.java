@@ -46,7 +46,7 @@ final class DeadlockDetector {
         return boundary.getSafeLimit(row) - sums.get(row, Summary.POSITION);
     }
 
-    private boolean hasWaitingCurtailment(int row) {
+    boolean hasWaitingCurtailment(int row) {
         return Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row));
     }
 }
