@@ -176,9 +176,14 @@ public final class Boundary {
                 || (watts > target && reportedWatts <= target);
     }
 
-    /** Returns the allowance above both the target and {@code exposure} to the parent. */
+    /** Returns the power above which unused allowance goes back. A deadlock recalls all, or a curtailed fill would return. */
+    public long getRecallLimit(int row) {
+        return isAncestorDeadlocked(row) ? -Limits.MAX_FLEXIBLE_WATTS : getTarget(row);
+    }
+
+    /** Returns the allowance above both the recall limit and {@code exposure} to the parent. */
     public void releaseUnused(int row, long exposure) {
-        long keptWatts = Math.max(getTarget(row), exposure);
+        long keptWatts = Math.max(getRecallLimit(row), exposure);
         long releasedWatts = getAllowance(row) - keptWatts;
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);

@@ -214,7 +214,10 @@ public final class Capacity {
             return false;
         }
         excessSinceMillis = NO_EXCESS;
-        if (retaining && hasExcessBelow) {
+        boolean confirmsOwnChange =
+                effectiveVersion < requestedVersion && ancestorsReservedVersion >= ownForecastVersion;
+        boolean confirmsAny = confirmsOwnChange || ancestorsReservedVersion != reservedForecastVersion;
+        if (!confirmsAny || (retaining && hasExcessBelow)) {
             return false;
         }
         for (int row = 0; retaining && row < horizon.getRowCount(); row++) {
@@ -222,7 +225,7 @@ public final class Capacity {
         }
         retaining = false;
         reservedForecastVersion = ancestorsReservedVersion;
-        if (effectiveVersion == requestedVersion || reservedForecastVersion < ownForecastVersion) {
+        if (!confirmsOwnChange) {
             return false;
         }
         effectiveVersion = requestedVersion;

@@ -113,7 +113,7 @@ final class Book {
     void markRowChanged(int row) {
         changedRows.set(row);
         curveTimer.request(Urgency.ROUTINE);
-        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getTarget(row)) {
+        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)) {
             recalledRows.set(row);
         }
     }

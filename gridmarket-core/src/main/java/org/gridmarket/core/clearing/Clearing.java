@@ -64,6 +64,14 @@ public final class Clearing implements Allocator {
     }
 
     public void addChildren(List<String> childIds) {
+        linkChildren(childIds);
+        // A new child needs the terms of every row, also of those in which it reports nothing.
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            schedule.requestClearing(row);
+        }
+    }
+
+    private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
         planner = new TargetPlanner(children);
@@ -197,7 +205,9 @@ public final class Clearing implements Allocator {
     public void report() {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             // A change in one row can start or end the deadlock of both.
-            if (boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0 || deadlocks.isSubtreeDeadlocked(row)) {
+            if (boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0
+                    || deadlocks.isSignalled(Horizon.toOppositeRow(row))
+                    || deadlocks.isSubtreeDeadlocked(row)) {
                 invalidate(row);
                 invalidate(Horizon.toOppositeRow(row));
             }
@@ -230,7 +240,7 @@ public final class Clearing implements Allocator {
             planner.collectQueues(row, sum);
             sum.writeSummary(boundary.getLink(), row);
         }
-        if (boundary.getAllowance(row) > boundary.getTarget(row)) {
+        if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
             boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
         }
     }
@@ -299,7 +309,8 @@ public final class Clearing implements Allocator {
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing =
                 sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
-        // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it first.
+        // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
+        // first.
         long budget = deadlocks.hasWaitingCurtailment(row)
                 ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
                 : boundary.getBudget(row);
@@ -309,6 +320,7 @@ public final class Clearing implements Allocator {
         if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
+
         for (int index = 0; index < children.length; index++) {
             Link link = children[index].getLink();
             link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
@@ -392,7 +404,7 @@ public final class Clearing implements Allocator {
     public void transfer(Codec codec) {
         List<String> childIds = codec.transferList(listChildIds(), "", codec::transfer);
         if (codec.isReading()) {
-            addChildren(childIds);
+            linkChildren(childIds);
         }
         for (Child child : children) {
             child.transfer(codec);

@@ -3,6 +3,7 @@ package org.gridmarket.core.clearing;
 import java.util.Arrays;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
@@ -40,6 +41,11 @@ final class DeadlockDetector {
     /** Returns whether the slot of {@code row} is deadlocked at this market or at a descendant. */
     boolean isSubtreeDeadlocked(int row) {
         return sums.get(row, Summary.DEADLOCK_COUNT) > 0 || isDeadlocked(row);
+    }
+
+    /** Returns whether the children have been told of a deadlock in {@code row}. */
+    boolean isSignalled(int row) {
+        return children.length > 0 && (children[0].getLink().getOutgoing(row, Signal.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
     private long getHeadroomWatts(int row) {
