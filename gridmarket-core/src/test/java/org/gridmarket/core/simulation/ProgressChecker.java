@@ -112,13 +112,16 @@ final class ProgressChecker {
         }
     }
 
-    /** Returns the smallest turn of curtailment in {@code slot}, by the effective limits and with all other flow removed. */
+    /** Returns the smallest turn of curtailment in {@code slot}, by the confirmed limits and with all other flow removed. */
     private long computeCurtailmentStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> hasNettedChildren(id, slot))
                 .filter(id -> grid.listMarketIds().stream().anyMatch(other -> hasExcess(other, slot)))
                 .mapToLong(id -> Direction.BOTH.stream()
-                        .mapToLong(direction -> computeEffectivePathWatts(id, slot, direction))
+                        .mapToLong(direction -> grid.getNode(id).listPath().stream()
+                                .mapToLong(node -> Math.max(0, computeConfirmedCapacityWatts(node, slot, direction)))
+                                .min()
+                                .orElseThrow())
                         .sum())
                 .reduce(MIN_STEP_WATTS, Math::min);
     }
@@ -140,17 +143,14 @@ final class ProgressChecker {
                                                 .capacityWatts()));
     }
 
-    private long computeEffectivePathWatts(String marketId, int slot, Direction direction) {
-        long startMillis = getSlot(marketId, slot).startMillis();
-        return grid.getNode(marketId).listPath().stream()
-                .mapToLong(node -> Math.max(
-                        0,
-                        node.computeLowestCapacityWatts(
-                                Math.max(startMillis, grid.getMarketMillis()),
-                                startMillis + grid.getSlotMillis(),
-                                direction)))
-                .min()
-                .orElseThrow();
+    private long computeConfirmedCapacityWatts(NodeModel node, int slot, Direction direction) {
+        MarketDetail.Slot detail = getSlot(node.getId(), slot);
+        return node.mayHaveConfirmedPendingChange()
+                ? detail.getFlow(direction).capacityWatts()
+                : node.computeLowestCapacityWatts(
+                        Math.max(detail.startMillis(), grid.getMarketMillis()),
+                        detail.startMillis() + grid.getSlotMillis(),
+                        direction);
     }
 
     /** Returns the largest turn of trades. Trades also wait for the slot's curtailments, which reserve headroom. */
