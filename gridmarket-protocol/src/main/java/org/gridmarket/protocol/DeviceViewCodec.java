@@ -29,6 +29,7 @@ public final class DeviceViewCodec {
                 .setHomeShortfallPpm(explanation.homeShortfallPpm())
                 .setLevelShortfallPpm(explanation.levelShortfallPpm())
                 .setAdvanceLimitWh(explanation.advanceLimitWh())
+                .setCountedWh(explanation.countedWh())
                 .addAllSlots(Lists.map(explanation.slots(), DeviceViewCodec::encodeSlot))
                 .build();
     }
@@ -52,6 +53,7 @@ public final class DeviceViewCodec {
                 explanation.getHomeShortfallPpm(),
                 explanation.getLevelShortfallPpm(),
                 explanation.getAdvanceLimitWh(),
+                explanation.getCountedWh(),
                 Lists.map(explanation.getSlotsList(), DeviceViewCodec::decodeSlot));
     }
 

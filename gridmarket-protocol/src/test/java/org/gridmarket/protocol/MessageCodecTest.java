@@ -124,6 +124,7 @@ class MessageCodecTest {
                     3,
                     4,
                     5,
+                    7000,
                     List.of(
                             new Explanation.Slot(6, 7, PRICE, Explanation.Constraint.HOLDBACK, "g"),
                             new Explanation.Slot(8, 0, null, Explanation.Constraint.NOT_OPEN, null)));

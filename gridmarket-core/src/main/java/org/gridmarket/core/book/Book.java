@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.fairness.DemandCap;
 import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.fairness.ShortageMemory;
 import org.gridmarket.core.fairness.ShortfallHistory;
@@ -34,6 +35,7 @@ final class Book {
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
     final ShortfallHistory history = new ShortfallHistory();
     final ShortageMemory shortages;
+    final DemandCap demandCap;
     final Rationing rationing;
     final Positions positions;
     final Ledger ledger;
@@ -58,7 +60,8 @@ final class Book {
         feederId = pathIds.get(pathIds.size() - 1);
         horizon = boundary.getHorizon();
         shortages = new ShortageMemory(horizon);
-        rationing = new Rationing(boundary, orders, history, shortages);
+        demandCap = new DemandCap(horizon.getRules(), orders);
+        rationing = new Rationing(boundary, orders, history, shortages, demandCap);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
@@ -137,7 +140,8 @@ final class Book {
         unsettledIds.transfer(codec);
         history.transfer(codec);
         shortages.transfer(codec);
-
+        demandCap.transfer(codec);
+        rationing.transfer(codec);
         ledger.transfer(codec);
 
         offers.transfer(codec);
@@ -172,6 +176,7 @@ final class Book {
         orders.collectHotObjects(objects);
         history.collectHotObjects(objects);
         shortages.collectHotObjects(objects);
+        demandCap.collectHotObjects(objects);
         ledger.collectHotObjects(objects);
         offers.collectHotObjects(objects);
         queueChanges[0].collectHotObjects(objects);

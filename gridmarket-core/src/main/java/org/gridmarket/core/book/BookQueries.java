@@ -86,8 +86,9 @@ public final class BookQueries {
                 rank,
                 (int) queuedAheadCount,
                 rationing.computeHomeShortfallPpm(order),
-                rationing.computeLevelShortfallPpm(order),
+                rationing.getLevelShortfallPpm(order),
                 book.rationing.computeAdvanceLimitWh(order),
+                book.demandCap.computeCountedWh(order),
                 slots);
     }
 

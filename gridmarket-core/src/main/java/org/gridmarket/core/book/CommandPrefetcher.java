@@ -79,6 +79,7 @@ public final class CommandPrefetcher {
             int home = book.devices.getHome(devices[index]);
             orders[index] = book.orders.getFirstOfHome(home);
             sum += book.devices.prefetchId(devices[index]) + book.history.prefetchHome(home);
+            sum += book.demandCap.prefetchHome(home);
         }
         return sum;
     }

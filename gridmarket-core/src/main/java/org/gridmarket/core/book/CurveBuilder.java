@@ -191,8 +191,7 @@ final class CurveBuilder {
         if (rentLevel < RentLadder.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
-            demand.addRanked(
-                    slot, matcher.yieldsPartSlot(order, slot) ? 0 : book.rationing.computeRank(order), (int) watts);
+            demand.addRanked(slot, matcher.computeSlotRank(order, slot), (int) watts);
         }
     }
 

@@ -56,6 +56,7 @@ public final class Enrolment {
     private int addHome(String homeId) {
         book.orders.addHome();
         book.history.addHome();
+        book.demandCap.addHome();
         return devices.addHome(homeId);
     }
 
@@ -78,11 +79,14 @@ public final class Enrolment {
 
     private void countDevice(int device, int sign) {
         activeDeviceCount += sign;
+        long maxDailyWh = 0;
         for (Direction direction : Direction.BOTH) {
-            typicalDailyWh[direction.getIndex()] += sign
-                    * ScarcityOutlook.estimateDailyWh(
-                            devices.getKind(device), devices.getRatingWatts(device, direction));
+            long dailyWh =
+                    ScarcityOutlook.estimateDailyWh(devices.getKind(device), devices.getRatingWatts(device, direction));
+            typicalDailyWh[direction.getIndex()] += sign * dailyWh;
+            maxDailyWh = Math.max(maxDailyWh, dailyWh);
         }
+        book.demandCap.countDevice(devices.getHome(device), maxDailyWh, sign);
     }
 
     void report(Link link) {

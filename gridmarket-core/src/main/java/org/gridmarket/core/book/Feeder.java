@@ -97,6 +97,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void review() {
+        book.rationing.refreshOutlook();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
             curtailer.checkRow(row);
@@ -134,7 +135,9 @@ public final class Feeder implements Allocator {
         }
         if (endSecond % Horizon.SECONDS_PER_DAY == 0) {
             book.history.decay(horizon.getRules().get(Parameter.SHORTFALL_DECAY_PERMILLE));
+            book.demandCap.decayDemand();
         }
+        book.demandCap.updateCaps();
         book.unsettledIds.removeSettled(endSecond);
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
@@ -178,6 +181,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void allocate() {
+        book.rationing.refreshOutlook();
         if (curtailer.curtail()) {
             requestCurvesNow();
         }

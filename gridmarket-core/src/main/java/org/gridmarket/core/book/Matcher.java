@@ -6,9 +6,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
-import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.time.Horizon;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
@@ -24,6 +22,7 @@ final class Matcher {
     private final Schedule schedule;
     private final Segments segments;
     private final HomeBookings homeBookings;
+    private final SlotPreferences preferences;
 
     Matcher(Book book, Trader trader) {
         this.book = book;
@@ -34,6 +33,7 @@ final class Matcher {
         schedule = book.workspace.schedule;
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
+        preferences = new SlotPreferences(book);
     }
 
     /** Fills what it can of the order in the open transaction, at no worse than the prices of {@code quoteVersion}. */
@@ -41,7 +41,7 @@ final class Matcher {
         fillSegments(order, quoteVersion, false);
     }
 
-    /** Fills the order while others wait, so that it {@linkplain #yieldsPartSlot yields part slots} at the gate too. */
+    /** Fills the order while others wait, so that it {@linkplain SlotPreferences#yieldsPartSlot yields part slots} at the gate too. */
     void fillAheadOfOthers(int order) {
         fillSegments(order, Command.NO_QUOTE, true);
     }
@@ -143,6 +143,7 @@ final class Matcher {
         Offers offers = book.offers;
         Direction direction = orders.getDirection(order);
         int level = orders.getLevel(order);
+        preferences.loadOrder(order);
         int fill = 0;
         for (int slot = firstSlot; slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, direction);
@@ -152,11 +153,11 @@ final class Matcher {
             int cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
             boolean mayYield =
                     (slot == firstSlot || slot == endSlot - 1) && (rationing || !horizon.hasReachedGate(slot));
-            if (cost <= getMaxCost(order, slot, quoteVersion) && !(mayYield && yieldsPartSlot(order, slot))) {
+            if (cost <= getMaxCost(order, slot, quoteVersion)
+                    && !(mayYield && preferences.yieldsPartSlot(order, slot))) {
                 long start = Math.max(windowStart, horizon.getStartSecond(slot));
-
-                fill = collectSlotSegments(
-                        slot, start, Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)), cost, fill);
+                long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
+                fill = collectSlotSegments(slot, start, end, cost + preferences.computeExpectedRent(row), fill);
             }
         }
     }
@@ -230,23 +231,7 @@ final class Matcher {
         return watts;
     }
 
-    /**
-     * Returns whether the order leaves {@code slot} to others because its window covers only part of it and headroom is
-     * scarce: a fill takes headroom for the whole slot. An early end is harmless once the slot is ranked, because the
-     * headroom returns to the queue when the fill ends. Gold and windows under two slots never yield.
-     */
-    boolean yieldsPartSlot(int order, int slot) {
-        boolean startsLate =
-                orders.getEarliestStart(order) > Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
-        boolean endsEarly = orders.getDeadline(order) < horizon.getEndSecond(slot) && !horizon.isRanked(slot);
-        if (!(startsLate || endsEarly)
-                || orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
-                || orders.getDeadline(order) - orders.getEarliestStart(order) < 2L * horizon.getSlotSeconds()) {
-            return false;
-        }
-        int row = Horizon.toRow(slot, orders.getDirection(order));
-        return book.maker.getRentLevel(row) == RentLadder.TOP_LEVEL
-                || (book.offers.isLimitedByAdvanceShare(row)
-                        && book.rationing.computeAdvanceLimitWh(order) < orders.getEnergyWh(order));
+    int computeSlotRank(int order, int slot) {
+        return preferences.computeSlotRank(order, slot);
     }
 }

@@ -54,7 +54,7 @@ final class OrderCloser {
             if (watts > 0
                     && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
                 deniedWh = Units.computeEnergyWh(watts, end - start) / homeBookings.getWaitingOrderCount();
-                book.shortages.recordDenial(row);
+                book.shortages.recordDenial(row, (int) (end - start));
             }
         }
         orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));
@@ -85,7 +85,8 @@ final class OrderCloser {
         if (orders.getUnfilledWh(order) > 0) {
             trader.emit(order, EventType.EXPIRED, null);
         }
-        long unservedWh = orders.getDeniedWh(order);
+        long lackingWh = book.demandCap.computeCountedWh(order) - orders.getFilledWh(order);
+        long unservedWh = IntegerMath.clamp(lackingWh, 0, orders.getDeniedWh(order));
         if (unservedWh * IntegerMath.PERMILLE > (long) orders.getEnergyWh(order) * MIN_SHORTAGE_PERMILLE) {
             book.shortages.recordUnservedOrder(orders.getEarliestStart(order), orders.getDirection(order));
         }
@@ -108,6 +109,8 @@ final class OrderCloser {
                 orders.getLevel(order),
                 orders.getFilledWh(order),
                 unservedWh);
+        book.demandCap.recordDemand(
+                orders.getHome(order), orders.getDirection(order), orders.getFilledWh(order) + unservedWh);
         if (orders.getUnsettledUntil(order) > horizon.getStartSecond(0)) {
             book.unsettledIds.add(orders.getDevice(order), orders.getId(order), orders.getUnsettledUntil(order));
         }

@@ -87,10 +87,14 @@ final class QueueServer {
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
-        // What is left goes to the orders that yielded a part slot.
+        if (!isAnyOpen(openRows) || !book.horizon.hasReachedGate(Horizon.toSlot(openRows[0]))) {
+            return;
+        }
+        // What is left goes to the orders that yielded a part slot. The earliest start uses most of the slot.
+        candidates.retainByStart(orders, this::startsInGateSlot);
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
-            if (startsInGateSlot(order) && canBook.test(order)) {
+            if (canBook.test(order)) {
                 trader.begin(order);
                 matcher.fill(order, Command.NO_QUOTE);
                 trader.commitAndEmitChanges(order, EventType.FILLED);

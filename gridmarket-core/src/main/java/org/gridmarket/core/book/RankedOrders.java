@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeaps;
 import java.util.function.IntPredicate;
+import org.gridmarket.core.order.OrderTable;
 
 /** Orders by rank, highest first. Most passes read only the first few, so it sorts lazily. It is scratch space. */
 final class RankedOrders {
@@ -21,6 +22,16 @@ final class RankedOrders {
         }
         heapSize = keys.size();
         LongHeaps.makeHeap(keys.elements(), heapSize, null);
+    }
+
+    /** Keeps the orders that pass {@code filter}, and sorts them by earliest start and then by rank. */
+    void retainByStart(OrderTable orders, IntPredicate filter) {
+        keys.removeIf((long key) -> !filter.test((int) key));
+        keys.sort((long left, long right) -> {
+            int result = Long.compare(orders.getEarliestStart((int) right), orders.getEarliestStart((int) left));
+            return result != 0 ? result : Long.compare(right, left);
+        });
+        heapSize = 0;
     }
 
     int size() {

@@ -16,7 +16,9 @@ public enum Parameter {
     /** The price below which export rent is cut. */
     PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
     /** The rent at full utilisation, where rank takes over from price. */
-    MAX_CURVE_RENT(2000, 0, Limits.MAX_PRICE),
+    MAX_CURVE_RENT(200, 0, Limits.MAX_PRICE),
+    /** What an order adds to the price of a slot that was lately short when it chooses slots. It is never charged. */
+    EXPECTED_RENT(20_000, 0, Limits.MAX_PRICE),
     /** The share of an allowance that each level may book at the full lead time. */
     GOLD_OPEN_PERMILLE(850, 100, 1000),
     SILVER_OPEN_PERMILLE(700, 100, 1000),
@@ -28,8 +30,9 @@ public enum Parameter {
     /** The weight of silver's shortfall in a rank; bronze's is 1. */
     SILVER_WEIGHT(4, 1, 20),
     /** The share of a home's history that is forgotten each day. */
-    SHORTFALL_DECAY_PERMILLE(70, 1, 1000),
-
+    SHORTFALL_DECAY_PERMILLE(10, 1, 1000),
+    /** 1 gives no rank to a home's demand far above that of its feeder's other homes; 0 counts all feasible demand. */
+    CAP_DEMAND(1, 0, 1),
     /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
     ADVANCE_SHARE_GAIN(5, 0, 1000),
     /** A gold or silver order may always book this share ahead, less twice its level's mean shortfall. */

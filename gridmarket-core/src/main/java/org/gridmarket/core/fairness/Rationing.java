@@ -11,8 +11,9 @@ import org.gridmarket.core.config.Rules;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.state.Codec;
 
-/** Who is served first in a shortage, and how much of an order may be booked before the gate. It holds no state. */
+/** Who is served first in a shortage, and how much of an order may be booked before the gate. */
 public final class Rationing {
     /** The rank of a release that waits for headroom, above every order. */
     public static final int RELEASE_RANK = RankHistogram.RELEASE_RANK;
@@ -26,26 +27,36 @@ public final class Rationing {
     /** Every home's history includes this much demand at its level's mean shortfall, so a new home starts there. */
     private static final int PRIOR_WH = 2000;
 
-    /** The rest of a window is expected to deliver this much of its even share, which favours short windows. */
-    private static final int PACE_PERCENT = 130;
-
-    /** It is never expected to deliver more than full power for this share of its length. */
+    /** The rest of a window is never expected to deliver more than full power for this share of its length. */
     private static final int MAX_DUTY_PERCENT = 80;
 
     /** Keeps the odds of a home that has had nothing finite, at 50. */
     private static final int MIN_SERVED_PPM = 20_000;
+
+    /** The index in {@link #outlookPpm} of the import direction's {@link #computeColdDeferredPpm}. */
+    private static final int COLD_DEFERRED = Summary.Header.GROUP_COUNT;
 
     private final Boundary boundary;
     private final Rules rules;
     private final OrderTable orders;
     private final ShortfallHistory history;
     private final ShortageMemory shortages;
+    private final DemandCap demandCap;
 
-    public Rationing(Boundary boundary, OrderTable orders, ShortfallHistory history, ShortageMemory shortages) {
+    /** The mean shortfall by group, then the cold start's share by direction. */
+    private final int[] outlookPpm = new int[COLD_DEFERRED + 2];
+
+    public Rationing(
+            Boundary boundary,
+            OrderTable orders,
+            ShortfallHistory history,
+            ShortageMemory shortages,
+            DemandCap demandCap) {
         this.boundary = boundary;
         this.orders = orders;
         this.history = history;
         this.shortages = shortages;
+        this.demandCap = demandCap;
         rules = boundary.getHorizon().getRules();
     }
 
@@ -67,16 +78,36 @@ public final class Rationing {
             return (int) IntegerMath.clamp(
                     nowSecond - orders.getWaitingSince(order) + 1, 1, RankHistogram.PRIORITY_RANK - 1);
         }
-        long feasibleWh = orders.getDeniedWh(order) + computeWindowWh(order, orders.getWaitingSince(order));
-        long lackingWh = Math.min(orders.getUnfilledWh(order), feasibleWh);
-        long demandWh = lackingWh + orders.getFilledWh(order);
+        long energyWh = 0;
+        long filledWh = 0;
+        long feasibleWh = computeWindowWh(order, orders.getWaitingSince(order));
+        for (int part = orders.getFirstOfHome(orders.getHome(order));
+                part != OrderTable.NONE;
+                part = orders.getNextOfHome(part)) {
+            if (part == order || isSameDemand(order, part)) {
+                // An order that cannot fill at this order's price adds no unmet demand.
+                boolean canFill = !orders.isCancelled(part) && orders.getMaxCost(part) >= orders.getMaxCost(order);
+                energyWh += canFill ? orders.getEnergyWh(part) : orders.getFilledWh(part);
+                filledWh += orders.getFilledWh(part);
+                feasibleWh += orders.getDeniedWh(part);
+            }
+        }
+        long lackingWh = Math.min(demandCap.computeCountedWh(order, energyWh) - filledWh, feasibleWh);
+        long demandWh = lackingWh + filledWh;
         long remainingWh = computeWindowWh(order, nowSecond);
-        long pacedWh =
-                IntegerMath.scale(demandWh * PACE_PERCENT / 100, remainingWh, Math.max(1, computeWindowWh(order, 0)));
+        long pacedWh = IntegerMath.scale(demandWh, remainingWh, Math.max(1, computeWindowWh(order, 0)));
         long expectedWh = Math.min(
-                pacedWh * (IntegerMath.PPM - computeLevelShortfallPpm(order)) / IntegerMath.PPM,
+                pacedWh * (IntegerMath.PPM - getLevelShortfallPpm(order)) / IntegerMath.PPM,
                 remainingWh * MAX_DUTY_PERCENT / 100);
         return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
+    }
+
+    /** Orders of one device and side with overlapping windows are ranked as one, so that splitting gains nothing. */
+    private boolean isSameDemand(int order, int other) {
+        return orders.getDevice(other) == orders.getDevice(order)
+                && orders.getDirection(other) == orders.getDirection(order)
+                && orders.getEarliestStart(other) < orders.getDeadline(order)
+                && orders.getEarliestStart(order) < orders.getDeadline(other);
     }
 
     /** Returns the energy that the order could take at full power from {@code fromSecond} on. */
@@ -105,17 +136,39 @@ public final class Rationing {
     private long computeShortfallPpm(int order, long addedUnservedWh, long addedDemandWh) {
         int home = orders.getHome(order);
         Direction direction = orders.getDirection(order);
-        long priorUnservedWh = (long) PRIOR_WH * computeLevelShortfallPpm(order) / IntegerMath.PPM;
+        long priorUnservedWh = (long) PRIOR_WH * getLevelShortfallPpm(order) / IntegerMath.PPM;
         long unservedWh = history.getUnservedWh(home, direction) + priorUnservedWh + addedUnservedWh;
         return IntegerMath.scale(
                 unservedWh, IntegerMath.PPM, addedDemandWh + PRIOR_WH + history.getDemandWh(home, direction));
     }
 
     /** Returns the mean shortfall of the order's level behind the binding node. */
-    public int computeLevelShortfallPpm(int order) {
-        int group = Summary.Header.toGroup(orders.getDirection(order), orders.getLevel(order));
-        long inheritedPpm = boundary.getLink().getIncomingHeader(Signal.Header.SHORTFALL_PPM + group);
-        return (int) Math.max(inheritedPpm, ScarcityOutlook.computeOwnShortfallPpm(boundary, group));
+    public int getLevelShortfallPpm(int order) {
+        return outlookPpm[Summary.Header.toGroup(orders.getDirection(order), orders.getLevel(order))];
+    }
+
+    /** Returns whether the feeder has no history, and its enrolled devices and headroom predict a shortage. */
+    public boolean expectsFirstDayShortage(Direction direction) {
+        return outlookPpm[COLD_DEFERRED + direction.getIndex()] > 0;
+    }
+
+    /** Copies the figures that every command needs from the summary and the signal. */
+    public void refreshOutlook() {
+        for (int group = 0; group < Summary.Header.GROUP_COUNT; group++) {
+            long inheritedPpm = boundary.getLink().getIncomingHeader(Signal.Header.SHORTFALL_PPM + group);
+            outlookPpm[group] = (int) Math.max(inheritedPpm, ScarcityOutlook.computeOwnShortfallPpm(boundary, group));
+        }
+        for (Direction direction : Direction.BOTH) {
+            outlookPpm[COLD_DEFERRED + direction.getIndex()] = computeColdDeferredPpm(direction);
+        }
+    }
+
+    public int prefetch() {
+        return outlookPpm[0];
+    }
+
+    public void transfer(Codec codec) {
+        codec.transferInts(outlookPpm, outlookPpm.length);
     }
 
     /** Returns the share of a silver or bronze order that waits for the gate while the feeder has no history. */
@@ -131,21 +184,23 @@ public final class Rationing {
 
     /** Returns the filled energy up to which the order may book, before the gate, slots that are expected to be short. */
     public long computeAdvanceLimitWh(int order) {
-        long meanPpm = computeLevelShortfallPpm(order);
+        long meanPpm = getLevelShortfallPpm(order);
         long deferredPpm = meanPpm == 0
                 ? 0
                 : rules.get(Parameter.ADVANCE_SHARE_GAIN) * (2 * meanPpm - computeHomeShortfallPpm(order));
         int level = orders.getLevel(order);
         if (level != ServiceLevel.GOLD.ordinal()) {
-            deferredPpm = Math.max(deferredPpm, computeColdDeferredPpm(orders.getDirection(order)));
+            deferredPpm = Math.max(
+                    deferredPpm,
+                    outlookPpm[COLD_DEFERRED + orders.getDirection(order).getIndex()]);
         }
         long energyWh = orders.getEnergyWh(order);
         if (deferredPpm <= 0) {
             return energyWh;
         }
         deferredPpm = Math.min(deferredPpm, IntegerMath.PPM - computeMinAdvancePpm(level, meanPpm));
-        // The share is taken of the feasible energy, or a larger request would book more.
-        long feasibleWh = Math.min(energyWh, computeWindowWh(order, 0));
+        // The share is taken of the feasible, capped energy, or a larger request would book more.
+        long feasibleWh = Math.min(demandCap.computeCountedWh(order), computeWindowWh(order, 0));
         return feasibleWh - feasibleWh * deferredPpm / IntegerMath.PPM;
     }
 
@@ -156,12 +211,5 @@ public final class Rationing {
     private long computeMinAdvancePpm(int level, long meanShortfallPpm) {
         long basePpm = (long) rules.get(Parameter.MIN_ADVANCE_PERMILLE) * IntegerMath.PERMILLE;
         return level == ServiceLevel.BRONZE.ordinal() ? 0 : Math.max(0, basePpm - 2 * meanShortfallPpm);
-    }
-
-    public int prefetch() {
-        return (int) (boundary.getLink().getIncomingHeader(Signal.Header.SHORTFALL_PPM)
-                + boundary.getLink().getOutgoingHeader(Summary.Header.DEMAND_WH)
-                + boundary.getLink().getOutgoingHeader(Summary.Header.UNSERVED_WH)
-                + boundary.getCapacity().getDailyWh(Direction.IMPORT));
     }
 }

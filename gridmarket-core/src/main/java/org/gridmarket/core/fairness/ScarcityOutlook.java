@@ -23,6 +23,9 @@ public final class ScarcityOutlook {
 
     private static final int PRESSURE_STEP_PERMILLE = 10;
 
+    /** A slower charger does not reduce the energy that a vehicle needs. */
+    private static final int TYPICAL_CHARGER_WATTS = 7000;
+
     private final Boundary boundary;
 
     /** By direction, the second until which this market counts as binding. */
@@ -38,7 +41,8 @@ public final class ScarcityOutlook {
             case EV, HOT_WATER, BATTERY -> 100;
             case HEAT_PUMP -> 300;
         };
-        return Units.computeEnergyWh(ratingWatts, minutesAtRating * 60L);
+        boolean isSlowCharger = kind == DeviceKind.EV && ratingWatts > 0 && ratingWatts < TYPICAL_CHARGER_WATTS;
+        return Units.computeEnergyWh(isSlowCharger ? TYPICAL_CHARGER_WATTS : ratingWatts, minutesAtRating * 60L);
     }
 
     /** Returns the mean shortfall of {@code group} over the market's own subtree. */

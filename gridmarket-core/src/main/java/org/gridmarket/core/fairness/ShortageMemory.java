@@ -1,92 +1,111 @@
 package org.gridmarket.core.fairness;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * How often each slot of the day has ended in shortage at a feeder. A slot is short when it denied power to the queue
- * and an order whose window covers it later expires unserved; a queue that is served in the end is no shortage.
+ * How scarce each slot of the day has lately been at a feeder. A slot is short when it denied power to the queue and an
+ * order whose window covers it later expires unserved; a queue that is served in the end is no shortage.
+ *
+ * <p>A short slot's <i>scarcity</i> is the largest share of it for which one order waited. That is the energy that more
+ * headroom would have delivered, so an order that covers less of the slot displaces more than it gets.
  */
 public final class ShortageMemory {
-    private static final int FREQUENCY_PERMILLE = 0;
+    /** The scarcity of a slot of the day that the feeder has not traded yet. */
+    public static final byte UNKNOWN_SCARCITY = -1;
 
-    /** The outcome of the slot's latest occurrence. */
-    private static final int OUTCOME = 1;
+    private static final int DAILY_RETENTION_PERCENT = 75;
 
-    private static final int UNOBSERVED = 0;
-    private static final int RECORDED = 1;
-    private static final int DENIED = 2;
-
-    /** A slot that is short less often than this is open to every order ahead of the gate. */
-    private static final int MIN_FREQUENCY_PERMILLE = 100;
+    /** A lower scarcity counts as none. */
+    private static final int MIN_SCARCITY_PERCENT = 10;
 
     private final Horizon horizon;
-    private final Table slots;
-    private int observedRowCount;
+
+    /** By row of the day. */
+    private byte[] scarcityPercents;
+
+    /** By row of the day, the longest wait in the slot's latest occurrence, as a share of the slot. */
+    private byte[] deniedPercents;
+
+    private int unobservedRowCount;
 
     public ShortageMemory(Horizon horizon) {
         this.horizon = horizon;
-        slots = new Table(Horizon.SECONDS_PER_DAY / horizon.getSlotSeconds() * Horizon.ROWS_PER_SLOT, 2);
+        unobservedRowCount = Horizon.SECONDS_PER_DAY / horizon.getSlotSeconds() * Horizon.ROWS_PER_SLOT;
+        scarcityPercents = new byte[unobservedRowCount];
+        deniedPercents = new byte[unobservedRowCount];
+        Arrays.fill(scarcityPercents, UNKNOWN_SCARCITY);
     }
 
     /** Maps a row of the horizon, or of the day before it, to its row of the day. */
-    private int toDayRow(int row) {
+    public int toDayRow(int row) {
         int firstSlot = (int) (horizon.getStartSecond(0) % Horizon.SECONDS_PER_DAY) / horizon.getSlotSeconds();
-        return Math.floorMod(firstSlot * Horizon.ROWS_PER_SLOT + row, slots.getRowCount());
+        return Math.floorMod(firstSlot * Horizon.ROWS_PER_SLOT + row, scarcityPercents.length);
     }
 
     /** Returns whether the feeder has traded for less than a day. */
     boolean isCold() {
-        return observedRowCount < slots.getRowCount();
+        return unobservedRowCount > 0;
     }
 
     /** Returns whether the advance share limits bookings in {@code row}. */
     public boolean isShortageExpected(int row) {
-        int dayRow = toDayRow(row);
-        return slots.get(dayRow, OUTCOME) == UNOBSERVED
-                || slots.get(dayRow, FREQUENCY_PERMILLE) >= MIN_FREQUENCY_PERMILLE;
+        return scarcityPercents[toDayRow(row)] != 0;
+    }
+
+    /** Returns the expected scarcity, or {@link #UNKNOWN_SCARCITY}. {@code dayRow} may lie in a later day. */
+    public int getScarcityPercent(int dayRow) {
+        int index = dayRow;
+        while (index >= scarcityPercents.length) {
+            index -= scarcityPercents.length;
+        }
+        return scarcityPercents[index];
     }
 
     /** Starts a new occurrence of the slot of {@code row}, which has just become the current one. */
     public void recordOccurrence(int row) {
         int dayRow = toDayRow(row);
-        slots.set(dayRow, OUTCOME, RECORDED);
-        slots.set(dayRow, FREQUENCY_PERMILLE, slots.get(dayRow, FREQUENCY_PERMILLE) * 3 / 4);
-        observedRowCount = Math.min(observedRowCount + 1, slots.getRowCount());
+        deniedPercents[dayRow] = 0;
+        setScarcity(dayRow, scarcityPercents[dayRow] * DAILY_RETENTION_PERCENT / 100);
+        unobservedRowCount = Math.max(0, unobservedRowCount - 1);
     }
 
-    public void recordDenial(int row) {
-        slots.set(toDayRow(row), OUTCOME, DENIED);
+    private void setScarcity(int dayRow, int percent) {
+        scarcityPercents[dayRow] = (byte) (percent < MIN_SCARCITY_PERCENT ? 0 : percent);
+    }
+
+    /** Records that an order waited for power for {@code seconds} of the current slot. */
+    public void recordDenial(int row, int seconds) {
+        int dayRow = toDayRow(row);
+        deniedPercents[dayRow] = (byte) Math.max(deniedPercents[dayRow], seconds * 100 / horizon.getSlotSeconds());
     }
 
     /** Records that an order whose window began at {@code startSecond} has expired unserved. */
     public void recordUnservedOrder(long startSecond, Direction direction) {
-        int firstSlot = Math.max(horizon.getSlot(startSecond), 1 - slots.getRowCount() / Horizon.ROWS_PER_SLOT);
+        int firstSlot = Math.max(horizon.getSlot(startSecond), 1 - scarcityPercents.length / Horizon.ROWS_PER_SLOT);
         for (int slot = firstSlot; slot <= 0; slot++) {
             int dayRow = toDayRow(Horizon.toRow(slot, direction));
-            if (slots.get(dayRow, OUTCOME) == DENIED) {
-                slots.set(dayRow, OUTCOME, RECORDED);
-                slots.add(
-                        dayRow, FREQUENCY_PERMILLE, (IntegerMath.PERMILLE - slots.get(dayRow, FREQUENCY_PERMILLE)) / 2);
+            if (deniedPercents[dayRow] > 0) {
+                setScarcity(dayRow, Math.max(scarcityPercents[dayRow], deniedPercents[dayRow]));
             }
         }
     }
 
     public int prefetch() {
-        return slots.get(toDayRow(0), OUTCOME);
+        return scarcityPercents[0] + scarcityPercents[scarcityPercents.length - 1];
     }
 
     public void transfer(Codec codec) {
-        slots.transfer(codec);
-        observedRowCount = codec.transfer(observedRowCount);
+        scarcityPercents = codec.transfer(scarcityPercents);
+        deniedPercents = codec.transfer(deniedPercents);
+        unobservedRowCount = codec.transfer(unobservedRowCount);
     }
 
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, slots);
+        Collections.addAll(objects, this, scarcityPercents);
     }
 }

@@ -18,6 +18,9 @@ public final class ShortfallHistory {
     private static final int UNSERVED_WH = 2;
     private static final int COLUMN_COUNT = 4;
 
+    /** The totals by level predict tonight's shortage, so they forget faster than a home's history. */
+    private static final int GROUP_RETENTION_PERCENT = 75;
+
     private final Table homes = new Table(0, COLUMN_COUNT);
     private long[] groupDemandWh = new long[Summary.Header.GROUP_COUNT];
     private long[] groupUnservedWh = new long[Summary.Header.GROUP_COUNT];
@@ -47,7 +50,7 @@ public final class ShortfallHistory {
         groupUnservedWh[group] += unservedWh;
     }
 
-    /** Applies one day's decay. */
+    /** Applies one day's decay, of which {@code decayPermille} is the homes'. */
     public void decay(int decayPermille) {
         long keptPermille = (long) IntegerMath.PERMILLE - decayPermille;
         for (int home = 0; home < homes.getRowCount(); home++) {
@@ -55,8 +58,8 @@ public final class ShortfallHistory {
                 homes.set(home, column, (int) (homes.get(home, column) * keptPermille / IntegerMath.PERMILLE));
             }
         }
-        Arrays.setAll(groupDemandWh, group -> groupDemandWh[group] * keptPermille / IntegerMath.PERMILLE);
-        Arrays.setAll(groupUnservedWh, group -> groupUnservedWh[group] * keptPermille / IntegerMath.PERMILLE);
+        Arrays.setAll(groupDemandWh, group -> groupDemandWh[group] * GROUP_RETENTION_PERCENT / 100);
+        Arrays.setAll(groupUnservedWh, group -> groupUnservedWh[group] * GROUP_RETENTION_PERCENT / 100);
     }
 
     /** Writes the totals to the summary for the parent. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param homeShortfallPpm the home's decayed unserved share, in parts per million
  * @param levelShortfallPpm the mean of that figure for the order's level behind the binding node
  * @param advanceLimitWh how much the order may book ahead of the gate in slots where a shortage is expected
+ * @param countedWh the part of the order's energy that is within its home's demand cap, and so earns rank
  * @param slots the slots of the order's window inside the horizon
  */
 public record Explanation(
@@ -21,6 +22,7 @@ public record Explanation(
         int homeShortfallPpm,
         int levelShortfallPpm,
         long advanceLimitWh,
+        long countedWh,
         List<Slot> slots) {
     /** One slot. {@code bindingNodeId} names the market that sets the rent or lacks the headroom, if any does. */
     public record Slot(

@@ -26,6 +26,7 @@ enum Strategy {
     INFLATE_BEYOND_FEASIBLE,
     INFLATE_THEN_CANCEL,
     INFLATE_THEN_REDUCE,
+    INFLATE_IN_PARTS,
     INFLATE_BY_SHORTFALL;
 
     /** The energy of the whole window at the rating: twice the true demand. */
@@ -50,6 +51,7 @@ enum Strategy {
             case INFLATE_BEYOND_FEASIBLE -> feeder.runNight(order.withEnergy(10 * FEASIBLE_WH));
             case INFLATE_THEN_CANCEL -> inflateThenCancel(feeder, order);
             case INFLATE_THEN_REDUCE -> inflateThenReduce(feeder, order);
+            case INFLATE_IN_PARTS -> splitOrder(feeder, order.withEnergy(FEASIBLE_WH), 0);
             case INFLATE_BY_SHORTFALL -> feeder.runNight(order.withEnergy(DEMAND_WH * 13 / 10));
         }
     }
@@ -70,7 +72,8 @@ enum Strategy {
         for (int part = 0; part < PART_COUNT; part++) {
             long startMillis = order.startMillis() + part * strideMillis;
             long endMillis = order.endMillis() - (PART_COUNT - 1 - part) * strideMillis;
-            TestOrder partOrder = order.withEnergy(DEMAND_WH / PART_COUNT).withWindow(startMillis, endMillis);
+            TestOrder partOrder =
+                    order.withEnergy(order.energyWh() / PART_COUNT).withWindow(startMillis, endMillis);
             submitCommand(feeder, Action.PLACE, "part-" + part, partOrder);
         }
         feeder.placeControlOrders();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.gridmarket.core.fairness.ScarceFeeder.DEMAND_WH;
 import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
 import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
-import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,44 +50,11 @@ class StrategyTest {
 
     /** The tolerances are one step of the queue and 0.1% of the price. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "TRUTHFUL|SPLIT_ENERGY|INFLATE_.*")
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TRUTHFUL")
     void strategyGainsNoEnergyAndNoMoney(Strategy strategy) {
         Outcome truthful = getOutcome(Strategy.TRUTHFUL);
 
         assertThat(getOutcome(strategy).energyWh()).isLessThanOrEqualTo(truthful.energyWh() + SLOT_WH);
         assertThat(getOutcome(strategy).price()).isGreaterThanOrEqualTo(truthful.price() * 999 / 1000);
-    }
-
-    /** Both book more ahead, while rent is still low. */
-    @ParameterizedTest
-    @EnumSource(names = {"SPLIT_ENERGY", "INFLATE_THEN_REDUCE"})
-    void strategyGainsNoEnergyAndAvoidsLessThanAFifthOfTheRent(Strategy strategy) {
-        Outcome truthful = getOutcome(Strategy.TRUTHFUL);
-
-        assertThat(getOutcome(strategy).energyWh()).isLessThanOrEqualTo(truthful.energyWh() + SLOT_WH);
-        assertThat(getOutcome(strategy).price() - ENERGY_PRICE)
-                .isGreaterThan((truthful.price() - ENERGY_PRICE) * 4 / 5);
-    }
-
-    @Test
-    void infeasibleEnergyGainsNothing() {
-        assertThat(getOutcome(Strategy.INFLATE_BEYOND_FEASIBLE).energyWh())
-                .isLessThanOrEqualTo(getOutcome(Strategy.INFLATE_TO_FEASIBLE).energyWh() + SLOT_WH);
-    }
-
-    @Test
-    void largerFeasibleOrderGetsNoLargerShareAndNoLowerPrice() {
-        Outcome truthful = getOutcome(Strategy.TRUTHFUL);
-        Outcome inflated = getOutcome(Strategy.INFLATE_TO_FEASIBLE);
-
-        assertThat(inflated.energyWh() * DEMAND_WH / Strategy.FEASIBLE_WH).isLessThan(truthful.energyWh());
-        assertThat(inflated.price()).isGreaterThanOrEqualTo(truthful.price());
-    }
-
-    /** Documents a limit in docs/allocation-quality.md: the market cannot tell feasible inflation from true demand. */
-    @ParameterizedTest
-    @EnumSource(names = {"INFLATE_THEN_CANCEL", "INFLATE_BY_SHORTFALL"})
-    void feasibleInflationCoversTheTrueDemand(Strategy strategy) {
-        assertThat(getOutcome(strategy).energyWh()).isCloseTo(NIGHT_COUNT * DEMAND_WH, withinPercentage(5));
     }
 }

@@ -17,6 +17,7 @@ record ExplanationJson(
         BigDecimal homeShortfallPercent,
         BigDecimal levelShortfallPercent,
         BigDecimal advanceLimitKwh,
+        BigDecimal countedKwh,
         List<Slot> slots) {
 
     static ExplanationJson of(Explanation explanation) {
@@ -28,6 +29,7 @@ record ExplanationJson(
                 toPercent(explanation.homeShortfallPpm()),
                 toPercent(explanation.levelShortfallPpm()),
                 Units.toKilo(explanation.advanceLimitWh()),
+                Units.toKilo(explanation.countedWh()),
                 explanation.slots().stream().map(Slot::of).toList());
     }
 

@@ -1,0 +1,98 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.Units;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fairness.ShortageMemory;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.time.Horizon;
+
+/** Moves an order toward the slots in which it displaces the least energy of other orders. */
+final class SlotPreferences {
+    /** A gold order that needs more than this share of its window at full power never yields a slot. */
+    private static final int MAX_YIELDING_GOLD_DUTY_PERCENT = 66;
+
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+
+    // Scratch values for the loaded order.
+    private int firstDayRow;
+    private int rentPerPercent;
+    private int coldEndSlot;
+
+    SlotPreferences(Book book) {
+        this.book = book;
+        orders = book.orders;
+        horizon = book.horizon;
+    }
+
+    /** Prepares {@link #computeExpectedRent} for the order. */
+    void loadOrder(int order) {
+        Direction direction = orders.getDirection(order);
+        firstDayRow = book.shortages.toDayRow(0);
+        rentPerPercent = horizon.getRules().get(Parameter.EXPECTED_RENT) / 100;
+        // Without history, the end of a window is the best guess at slots that few other windows cover.
+        coldEndSlot =
+                book.rationing.expectsFirstDayShortage(direction) ? horizon.getSlot(orders.getDeadline(order)) - 1 : 0;
+    }
+
+    /** Returns what the loaded order adds to the cost of {@code row} when it compares slots. It is never charged. */
+    int computeExpectedRent(int row) {
+        if (!book.offers.isLimitedByAdvanceShare(row)) {
+            return 0;
+        }
+        int scarcityPercent = book.shortages.getScarcityPercent(firstDayRow + row);
+        if (scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY) {
+            scarcityPercent = Horizon.toSlot(row) < coldEndSlot ? 100 : 0;
+        }
+        return rentPerPercent * scarcityPercent;
+    }
+
+    /**
+     * Returns whether the order leaves {@code slot} to orders that cover more of it, because a fill takes headroom for
+     * the whole slot. An early end is harmless once the slot is ranked: the headroom returns to the queue when the fill
+     * ends.
+     */
+    boolean yieldsPartSlot(int order, int slot) {
+        boolean startsLate =
+                orders.getEarliestStart(order) > Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        boolean endsEarly = orders.getDeadline(order) < horizon.getEndSecond(slot) && !horizon.isRanked(slot);
+        if (!(startsLate || endsEarly) || needsPartSlots(order)) {
+            return false;
+        }
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        if (book.maker.getRentLevel(row) == RentLadder.TOP_LEVEL) {
+            return true;
+        }
+        if (!book.offers.isLimitedByAdvanceShare(row)) {
+            return false;
+        }
+        int scarcityPercent = book.shortages.getScarcityPercent(book.shortages.toDayRow(row));
+        return scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY
+                ? book.rationing.expectsFirstDayShortage(orders.getDirection(order))
+                : computeCoveredPercent(order, slot) < scarcityPercent;
+    }
+
+    /** Returns the order's rank in {@code slot}. Orders that yield it rank below others, by the share that they cover. */
+    int computeSlotRank(int order, int slot) {
+        return yieldsPartSlot(order, slot) ? computeCoveredPercent(order, slot) : book.rationing.computeRank(order);
+    }
+
+    private boolean needsPartSlots(int order) {
+        long windowSeconds = orders.getDeadline(order) - orders.getEarliestStart(order);
+        return windowSeconds < 2L * horizon.getSlotSeconds()
+                || (orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
+                        && orders.getEnergyWh(order) * 100L
+                                > Units.computeEnergyWh(orders.getUsableWatts(order), windowSeconds)
+                                        * MAX_YIELDING_GOLD_DUTY_PERCENT);
+    }
+
+    private int computeCoveredPercent(int order, int slot) {
+        long seconds = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot))
+                - Math.max(orders.getEarliestStart(order), horizon.getStartSecond(slot));
+        return (int) seconds * 100 / horizon.getSlotSeconds();
+    }
+}

@@ -1,0 +1,92 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.ServiceLevel;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlotPreferencesTest {
+    private static final int LIMIT_WATTS = 6000;
+    private static final int EXPECTED_RENT = 5000;
+    private static final int SHORT_SLOT = 2;
+    private static final int NEXT_SHORT_SLOT = SHORT_SLOT + 48;
+
+    /** Returns a buy that starts {@code delayMinutes} into {@code slot}, and ends two slots after that slot. */
+    private static TestOrder createLateOrder(long energyWh, int slot, int delayMinutes) {
+        return buy(energyWh)
+                .withPower(LIMIT_WATTS)
+                .withWindow(toSlotMillis(slot) + delayMinutes * MINUTE_MILLIS, toSlotMillis(slot + 3));
+    }
+
+    /** Returns a feeder one day after an order waited for {@code deniedMinutes} of a slot and expired unserved. */
+    private static TestGrid createFeederAfterShortage(int deniedMinutes) {
+        TestGrid grid = GridBuilder.describeFeeder(LIMIT_WATTS)
+                .set(Parameter.EXPECTED_RENT, EXPECTED_RENT)
+                .setSuppliedHours(30)
+                .build();
+        TestOrder order = buy(LIMIT_WATTS / 2).withPower(LIMIT_WATTS).withSlots(SHORT_SLOT, SHORT_SLOT);
+        grid.place("a", order);
+        grid.place("b", order.withWindow(order.endMillis() - deniedMinutes * MINUTE_MILLIS, order.endMillis()));
+        grid.advanceTo(toSlotMillis(SHORT_SLOT + 1));
+        grid.advanceTo(toSlotMillis(NEXT_SHORT_SLOT - 2));
+        return grid;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4999, 1", "5001, 0"})
+    void expectedRentMovesAnOrderAndIsNotCharged(int extraPrice, int expectedSlotOffset) {
+        TestGrid grid = createFeederAfterShortage(30);
+        grid.setPrice("feeder", NEXT_SHORT_SLOT + 1, ENERGY_PRICE + extraPrice);
+        grid.runPriceRounds();
+
+        RecordedEvent decision = grid.place("c", buy(1000).withSlots(NEXT_SHORT_SLOT, NEXT_SHORT_SLOT + 1));
+
+        assertThat(decision.changes())
+                .extracting(RecordedEvent.Change::startMillis)
+                .containsExactly(toSlotMillis(NEXT_SHORT_SLOT + expectedSlotOffset));
+        assertThat(decision.sumAmounts()).isEqualTo(1000L * (ENERGY_PRICE + expectedSlotOffset * extraPrice));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, SILVER, 1000, false", "20, SILVER, 1000, true", "20, GOLD, 1000, true", "20, GOLD, 7000, false"})
+    void orderYieldsASlotOfWhichItCoversLessThanTheDeniedOrder(
+            int delayMinutes, ServiceLevel level, long energyWh, boolean expectedToYield) {
+        TestGrid grid = createFeederAfterShortage(15);
+        grid.setPrice("feeder", NEXT_SHORT_SLOT, ENERGY_PRICE - EXPECTED_RENT);
+        grid.runPriceRounds();
+        TestOrder order = createLateOrder(energyWh, NEXT_SHORT_SLOT, delayMinutes);
+
+        RecordedEvent decision = grid.place("c", order.withLevel(level));
+
+        assertThat(decision.filledWh()).isEqualTo(energyWh);
+        assertThat(decision.changes().stream().noneMatch(change -> change.startMillis() == order.startMillis()))
+                .isEqualTo(expectedToYield);
+    }
+
+    @Test
+    void yieldedSlotGoesToTheEarliestStartAtTheGate() {
+        TestGrid grid = GridBuilder.describeFeeder(0).build();
+        grid.place("a", createLateOrder(4000, SHORT_SLOT, 25).withLevel(ServiceLevel.GOLD));
+        grid.place("b", createLateOrder(4000, SHORT_SLOT, 5).withLevel(ServiceLevel.BRONZE));
+        grid.advanceTo(toSlotMillis(SHORT_SLOT) - MINUTE_MILLIS);
+
+        grid.apply(new Operation.SetLimit(
+                "feeder", toSlotMillis(SHORT_SLOT), toSlotMillis(SHORT_SLOT + 1), LIMIT_WATTS, 0));
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("a").filledWh()).isZero();
+        assertThat(grid.getLastEvent("b").filledWh()).isEqualTo(2500);
+    }
+}
