@@ -35,10 +35,24 @@ the history also holds operations, except enrolments.
 A subscriber chooses its start position, so a checksum failure there does not prove damage. Treating it as damage would
 let any client make a replica discard its data. The reader first checks the segment from its start.
 
-## Open
+## Retention
 
-Nothing deletes old segments. At 75 bytes an event, 20 million events a day add 1.5 GB a day to one set of replicas.
+At first nothing deleted old segments. At 75 bytes an event, 20 million events a day add 1.5 GB a day to one set of replicas.
 
-The archive's retention was not extended to them. A [handoff](market-handoff.md) copies and verifies each device's events from
-the first, and the audit takes the network and the sequences from position 0. Pruning needs both to accept a later start, a
-place for the operations and settlement in a deleted segment, and an answer for a repeat whose decision is gone.
+| Option | Verdict |
+|---|---|
+| A log entry sets the start for all replicas | Not built. The leader would have to know the oldest archive among the replicas, and a lagging one could still need more |
+| A second file sequence for operations and settlement, so that event segments can simply be deleted | Not built. It changes the apply path, and the audit needs the order between moves and events |
+| Each replica compacts the segments that its oldest kept snapshot already had | Chosen. Positions do not change, and the result of an entry never depends on what a replica has deleted |
+
+Three readers needed more than an error:
+
+- A subscription holds a position on every shard, in case a feeder moves there, and advances only those that it reads. A plain
+  comparison with the start would fail a healthy subscriber at its first move after a week. A compacted segment therefore
+  records each feeder's last event position, and the subscription fails only if it would miss an event.
+- A move checked that every event from the first was copied. Events can also expire between two deliveries, or a new leader
+  can retain fewer. Each delivery now says whether its source has expired events, and only then may a chain restart.
+- **Wrong guess:** that the audit needs no event from before its first log entry. Those events hold the fills of the next 36
+  hours, without which a later release looks like an export. The limit check now starts one horizon later.
+
+The cost is that statements reach back only 4 to 11 days by default. Compacted segments are never deleted.

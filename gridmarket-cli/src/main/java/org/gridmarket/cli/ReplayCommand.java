@@ -50,5 +50,10 @@ final class ReplayCommand implements Runnable {
                             + " have expired or follow other rules.%n",
                     Instant.ofEpochMilli(summary.recomputedFromMillis()));
         }
+        if (summary.expiredBeforeMillis() > 0) {
+            output.printf(
+                    "fills.csv is incomplete before %s, because older events have expired. settlement.csv is complete.%n",
+                    Instant.ofEpochMilli(summary.expiredBeforeMillis()));
+        }
     }
 }

@@ -37,6 +37,10 @@ final class BatchResults {
             case EXPECTED_SEQUENCE -> new CommandResult.Gap(undecided.getExpectedSequence());
             case UNKNOWN_DEVICE -> new CommandResult.UnknownDevice();
             case MOVING -> MOVING;
+            case DECISION_EXPIRED ->
+                new CommandResult.Failed(new ClientException(
+                        ClientException.Kind.EXPIRED,
+                        "the command's sequence was already used, and its decision is no longer retained"));
             case MALFORMED -> new CommandResult.Malformed(undecided.getMalformed());
             case FORBIDDEN ->
                 new CommandResult.Failed(new ClientException(

@@ -12,8 +12,10 @@ public final class ClientException extends RuntimeException {
     public enum Kind {
         UNAUTHENTICATED,
         PERMISSION_DENIED,
-        /** The market, device or order is unknown, or the events are no longer retained. */
+        /** The market, device or order is unknown. */
         NOT_FOUND,
+        /** The requested events, or the decision of a repeated command, are no longer retained. */
+        EXPIRED,
         /** The node or the client is at capacity. Retry after {@link ClientException#getRetryAfterMillis}. */
         OVERLOADED,
         /** No leader answered in time, or the client was closed. The request may or may not have executed. */
@@ -38,7 +40,8 @@ public final class ClientException extends RuntimeException {
         Kind kind = switch (status.getCode()) {
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case PERMISSION_DENIED -> Kind.PERMISSION_DENIED;
-            case NOT_FOUND, OUT_OF_RANGE -> Kind.NOT_FOUND;
+            case NOT_FOUND -> Kind.NOT_FOUND;
+            case OUT_OF_RANGE -> Kind.EXPIRED;
             case RESOURCE_EXHAUSTED -> Kind.OVERLOADED;
             default -> isUnavailable(status) ? Kind.UNAVAILABLE : Kind.INTERNAL;
         };

@@ -7,5 +7,10 @@ import org.gridmarket.protocol.DecodedEvent;
  * Consecutive events of one device.
  *
  * @param lastSequence the sequence of the device's newest event, which may lie beyond this page
+ * @param expiredBeforeMillis 0, unless the page was requested with {@link #OLDEST_RETAINED} and the device has expired
+ *     events; then a market time before which they were emitted
  */
-public record EventPage(List<DecodedEvent> events, long lastSequence) {}
+public record EventPage(List<DecodedEvent> events, long lastSequence, long expiredBeforeMillis) {
+    /** The {@code afterSequence} that requests a page from the device's oldest retained event. */
+    public static final long OLDEST_RETAINED = -1;
+}

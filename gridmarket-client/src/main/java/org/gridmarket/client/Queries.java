@@ -167,7 +167,10 @@ public final class Queries {
                         deviceId,
                         TradingServiceGrpc.getListDeviceEventsMethod(),
                         shardId -> request.setShardId(shardId).build())
-                .thenApply(page -> new EventPage(DecodedEvent.decodeBatch(page.getEvents()), page.getLastSequence()));
+                .thenApply(page -> new EventPage(
+                        DecodedEvent.decodeBatch(page.getEvents()),
+                        page.getLastSequence(),
+                        page.getExpiredBeforeMillis()));
     }
 
     /** Lists the devices of a home, or none if the home is unknown. It asks every shard. */

@@ -47,6 +47,10 @@ public final class ReplicationHost implements AutoCloseable {
                 (senderId, payload) -> handleSnapshotRead(SnapshotReadRequest.parseFrom(payload)));
     }
 
+    public ReplicationOptions getOptions() {
+        return options;
+    }
+
     /**
      * Starts a replica in the background and returns at once, so callbacks can arrive before this method returns. A
      * missing or empty directory is safe: the replica recovers from its peers, and never creates a new group.

@@ -14,4 +14,10 @@ public interface SnapshotSink {
      * directory, and its name must be unique in the snapshot.
      */
     void addAppendOnlyFile(Path file, long lengthBytes) throws IOException;
+
+    /**
+     * Returns whether the snapshot at which the archive starts already had {@code file} at this length, so that its
+     * content has passed the archive retention. A file that this snapshot omits is also dropped from the kept ones.
+     */
+    boolean isExpired(Path file, long lengthBytes);
 }

@@ -208,6 +208,11 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
 
         @Override
+        public boolean isExpired(Path file, long lengthBytes) {
+            return builder.isExpired(file, lengthBytes);
+        }
+
+        @Override
         public void addAppendOnlyFile(Path file, long lengthBytes) throws IOException {
             builder.addAppendOnlyFile(file, lengthBytes);
         }

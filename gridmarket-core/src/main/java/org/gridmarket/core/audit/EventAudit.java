@@ -14,16 +14,18 @@ import org.gridmarket.core.order.FillKind;
 
 /**
  * Checks sequences, decisions, quote ages and the form of schedule changes. It must receive each device's events from
- * the first, and is not thread-safe.
+ * the first, unless {@link #acceptExpiry} was called. It is not thread-safe.
  */
 public final class EventAudit {
     public static final int MAX_QUOTE_AGE_MILLIS = 1000;
 
     private static final long MILLIS_PER_HOUR = 3_600_000;
+    private static final long UNKNOWN_SEQUENCE = -1;
 
     private final Violations violations;
     private final Map<String, Sequences> sequencesByDeviceId = new HashMap<>();
     private final Map<String, Sequences> copiesByDeviceId = new HashMap<>();
+    private boolean hasExpiredEvents;
     private long eventCount;
     private long decisionCount;
     private int maxQuoteAgeMillis;
@@ -57,7 +59,9 @@ public final class EventAudit {
     public void accept(DeviceEvent event) {
         eventCount++;
         Sequences sequences = sequencesByDeviceId.computeIfAbsent(event.getDeviceId(), id -> new Sequences());
-        if (event.getSequence() != sequences.lastEvent + 1) {
+        if (hasExpiredEvents && sequences.lastEvent == 0 && event.getSequence() > 1) {
+            sequences.lastCommand = UNKNOWN_SEQUENCE;
+        } else if (event.getSequence() != sequences.lastEvent + 1) {
             report(Check.EVENT_SEQUENCE, event, "follows event " + sequences.lastEvent);
         }
         checkDecision(event, sequences);
@@ -65,6 +69,15 @@ public final class EventAudit {
         for (int index = 0; index < event.getChangeCount(); index++) {
             checkChange(event, index);
         }
+    }
+
+    /** Declares that old events are missing. A device's sequences then start at its first event here, or after a move. */
+    public void acceptExpiry() {
+        hasExpiredEvents = true;
+    }
+
+    public boolean hasExpiredEvents() {
+        return hasExpiredEvents;
     }
 
     /** Receives a copy of an event from another shard. A device's first event discards its earlier copies. */
@@ -82,7 +95,9 @@ public final class EventAudit {
         Predicate<Sequences> filter = createFeederFilter(feederIds);
         sequencesByDeviceId.values().removeIf(filter);
         copiesByDeviceId.values().removeIf(filter.negate());
-        sequencesByDeviceId.putAll(copiesByDeviceId);
+        if (!hasExpiredEvents) {
+            sequencesByDeviceId.putAll(copiesByDeviceId);
+        }
         copiesByDeviceId.clear();
     }
 
@@ -125,7 +140,7 @@ public final class EventAudit {
             return;
         }
         decisionCount++;
-        if (command.sequence() != sequences.lastCommand + 1) {
+        if (sequences.lastCommand != UNKNOWN_SEQUENCE && command.sequence() != sequences.lastCommand + 1) {
             report(
                     Check.ONE_DECISION,
                     event,

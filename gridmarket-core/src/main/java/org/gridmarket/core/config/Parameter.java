@@ -64,6 +64,10 @@ public enum Parameter {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    public int getMaximum() {
+        return maximum;
+    }
+
     public int getDefaultValue() {
         return defaultValue;
     }

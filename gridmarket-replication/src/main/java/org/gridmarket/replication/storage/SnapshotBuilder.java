@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -46,6 +48,13 @@ public final class SnapshotBuilder {
     /** Returns the directory for the state machine's files. */
     public Path getDirectory() {
         return staged.getStateDirectory(index);
+    }
+
+    /** Returns whether the oldest kept snapshot has an append-only file of this name and length. */
+    public boolean isExpired(Path path, long lengthBytes) {
+        String name = path.getFileName().toString();
+        return previous.listFiles(SnapshotFile.Kind.APPEND_ONLY, staged.getBaseIndex()).stream()
+                .anyMatch(file -> file.getName().equals(name) && file.getLengthBytes() == lengthBytes);
     }
 
     /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. */
@@ -88,9 +97,12 @@ public final class SnapshotBuilder {
     }
 
     private List<SnapshotFile> linkRetainedFiles() throws IOException {
+        Set<String> currentNames = files.stream().map(SnapshotFile::getName).collect(Collectors.toSet());
         List<SnapshotFile> retained = previous.manifest().getFilesList().stream()
                 .filter(file ->
                         RetentionPolicy.isRetained(file, staged.manifest().getKeptSnapshotsList()))
+                .filter(file ->
+                        file.getKind() != SnapshotFile.Kind.APPEND_ONLY || currentNames.contains(file.getName()))
                 .toList();
         for (SnapshotFile file : retained) {
             if (!StoredSnapshot.isShared(file)) {

@@ -18,6 +18,7 @@ final class HistoryComparison implements Closeable {
     private final Path directory;
     private final Violations violations;
     private @Nullable HistoryReader reader;
+    private long retainedPosition;
     private long storedEndPosition;
 
     HistoryComparison(Path directory, Violations violations) {
@@ -26,6 +27,7 @@ final class HistoryComparison implements Closeable {
         try {
             History history = new History(directory);
             reader = HistoryReader.createSequential(history);
+            retainedPosition = history.getRetainedPosition();
             storedEndPosition = history.getEndPosition();
         } catch (IOException exception) {
             violations.add(Check.HISTORY, String.valueOf(exception.getMessage()));
@@ -37,6 +39,7 @@ final class HistoryComparison implements Closeable {
         long length = Math.min(storedEndPosition, records.getEndPosition()) - startPosition;
         if (reader != null
                 && length > 0
+                && startPosition >= retainedPosition
                 && !reader.readBytes(startPosition, (int) length)
                         .equals(records.getBytes().limit((int) length))) {
             violations.add(

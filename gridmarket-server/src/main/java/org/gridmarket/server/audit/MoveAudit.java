@@ -8,6 +8,9 @@ import org.gridmarket.protocol.v1.MarketMove;
 
 /** Follows the owner of each market through the merged logs. It is not thread-safe. */
 final class MoveAudit {
+    /** The digest on a shard whose oldest events have expired. */
+    static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
+
     private final Violations violations;
     private final Map<String, Integer> shardIdsByMarketId = new HashMap<>();
     private final Map<Long, Step> departuresByMoveId = new HashMap<>();
@@ -44,7 +47,9 @@ final class MoveAudit {
         Step departure = departuresByMoveId.remove(move.getId());
         if (departure == null) {
             reportMove(move, "arrives on shard " + shardId + " twice, or without a departure");
-        } else if (departure.eventDigest() != step.eventDigest()) {
+        } else if (departure.eventDigest() != step.eventDigest()
+                && departure.eventDigest() != UNKNOWN_DIGEST
+                && step.eventDigest() != UNKNOWN_DIGEST) {
             reportMove(move, "has other events on shard " + shardId + " than on its source");
         }
         move.getMarketIdsList().forEach(marketId -> acceptCreation(shardId, marketId));

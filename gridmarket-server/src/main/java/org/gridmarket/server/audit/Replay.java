@@ -23,6 +23,7 @@ public final class Replay {
      *
      * @param recomputedFromMillis 0 if all logs are whole; otherwise the market time before which some rows were copied
      *     from the event history, because their log entries have passed the retention
+     * @param expiredBeforeMillis 0 if fills.csv is whole; otherwise the market time before which it lacks expired events
      * @param unreplicatedEntryCount the final entries that are on no majority of disks, and may not have been acknowledged
      */
     public record Summary(
@@ -30,6 +31,7 @@ public final class Replay {
             long commandCount,
             long fillCount,
             long recomputedFromMillis,
+            long expiredBeforeMillis,
             long unreplicatedEntryCount) {}
 
     public static Summary writeResults(Path dataDirectory, Path outputDirectory) {
@@ -53,6 +55,10 @@ public final class Replay {
                             .max()
                             .orElse(0),
                     results.stream()
+                            .mapToLong(result -> result.expiredBeforeMillis)
+                            .max()
+                            .orElse(0),
+                    results.stream()
                             .mapToLong(result -> result.unreplicatedEntryCount)
                             .sum());
         }
@@ -71,6 +77,7 @@ public final class Replay {
         private final List<SettlementRow> rows = new ArrayList<>();
         private long commandCount;
         private long startMillis;
+        private long expiredBeforeMillis;
         private long unreplicatedEntryCount;
 
         ShardResult(StoredShard shard, FillSink sink) {
@@ -81,7 +88,9 @@ public final class Replay {
         @Override
         public void onStart(long index, ShardView view) throws IOException {
             startMillis = view.queries().getMarketMillis();
-            HistoryPrefix.read(shard, view.historyPosition(), this);
+            HistoryPrefix prefix = new HistoryPrefix(shard, view.historyPosition());
+            expiredBeforeMillis = prefix.readExpiredBeforeMillis();
+            prefix.read(this);
         }
 
         @Override

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.MoneyAudit;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.CommandOutcome;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Command;
@@ -81,12 +84,23 @@ final class ShardAudit implements StoredShard.Visitor {
 
     @Override
     public void onStart(long index, ShardView view) throws IOException {
-        flowInput.setLogStartMillis(view.queries().getMarketMillis());
+        HistoryPrefix prefix = new HistoryPrefix(shard, view.historyPosition());
+        long startMillis = view.queries().getMarketMillis();
+        long expiredBeforeMillis = prefix.readExpiredBeforeMillis();
+        if (expiredBeforeMillis > 0) {
+            events.acceptExpiry();
+            // An expired event may have changed any slot that was open at its time.
+            MarketParameters parameters = view.queries().getParameters();
+            long leadMillis =
+                    TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS)) + parameters.getSlotMillis();
+            startMillis = Math.max(startMillis, expiredBeforeMillis + leadMillis);
+        }
+        flowInput.setLogStartMillis(startMillis);
         flowInput.setRecoveryMillis(shard.findLastRecoveryMillis());
         // An arrival in the prefix waits for entries of its source, which may hold messages from before the retained
         // log.
         finishStep(index, 0);
-        HistoryPrefix.read(shard, view.historyPosition(), new PrefixObserver(index));
+        prefix.read(new PrefixObserver(index));
         expectedDecisionCount = events.getDecisionCount();
         view.listOpenSettlement(0, Long.MAX_VALUE).forEach(money::addOpeningBalance);
         quoteVersion = view.queries().getQuoteVersion();
@@ -142,6 +156,9 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onMove(MoveRecord record) {
         MarketMove move = record.getMove();
+        if (record.getHasExpiredEvents()) {
+            events.acceptExpiry();
+        }
         if (move.getSourceShardId() != shard.shardId()) {
             events.adoptCopies(move.getMarketIdsList());
             step.arrivingMoveIds.add(move.getId());
@@ -151,7 +168,9 @@ final class ShardAudit implements StoredShard.Visitor {
             record.getPathsList().forEach(path -> money.addPath(path.getMarketIdsList()));
             changedMarketIds.addAll(move.getMarketIdsList());
         }
-        step.moves.add(new MoveAudit.Step(move, events.computeDigest(move.getMarketIdsList())));
+        step.moves.add(new MoveAudit.Step(
+                move,
+                events.hasExpiredEvents() ? MoveAudit.UNKNOWN_DIGEST : events.computeDigest(move.getMarketIdsList())));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.gridmarket.server.grpc;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.EventBatchWriter;
@@ -56,8 +57,12 @@ final class EventSubscription {
         }
         EventBatchWriter events = new EventBatchWriter();
         long nextPosition = position;
+        Predicate<String> feederFilter = this::includesFeeder;
         while (nextPosition < limitPosition) {
-            reader.seek(nextPosition);
+            nextPosition = reader.seekRetained(nextPosition, feederFilter);
+            if (nextPosition >= limitPosition) {
+                break;
+            }
             if (reader.getKind() == RecordKind.MOVE) {
                 MoveRecord record = MoveRecord.parser()
                         .parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
@@ -76,6 +81,10 @@ final class EventSubscription {
         }
         position = nextPosition;
         return events.finish().setWatermark(nextPosition).build();
+    }
+
+    private boolean includesFeeder(String feederId) {
+        return feederIds.isEmpty() || feederIds.contains(feederId);
     }
 
     private boolean matches(byte[] bytes, int offset, int length) {

@@ -18,6 +18,7 @@ import org.gridmarket.protocol.v1.Overloaded;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.UndecidedCommand;
+import org.gridmarket.server.history.ExpiredEventsException;
 import org.gridmarket.server.history.HistoryReader;
 import org.gridmarket.server.shard.BatchOutcome;
 import org.gridmarket.server.shard.ShardLeader;
@@ -156,7 +157,14 @@ final class ResponseComposer {
         List<UndecidedCommand> undecided = new ArrayList<>(outcome.rejections());
         try (HistoryReader reader = HistoryReader.createRandom(leader.getState().getHistory())) {
             for (BatchOutcome.Repeat repeat : outcome.repeats()) {
-                undecided.add(answerRepeat(reader, repeat));
+                try {
+                    undecided.add(answerRepeat(reader, repeat));
+                } catch (ExpiredEventsException exception) {
+                    undecided.add(UndecidedCommand.newBuilder()
+                            .setIndex(repeat.index())
+                            .setDecisionExpired(true)
+                            .build());
+                }
             }
         }
         undecided.sort(Comparator.comparingInt(UndecidedCommand::getIndex));

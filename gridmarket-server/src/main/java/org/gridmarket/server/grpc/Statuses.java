@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.server.history.ExpiredEventsException;
 import org.gridmarket.server.history.InvalidRecordException;
 import org.gridmarket.server.shard.ShardLeader;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,9 @@ public final class Statuses {
 
     /** Returns the status for a failed read of the history. A damaged replica also starts to recover from its peers. */
     static StatusRuntimeException handleHistoryFailure(ShardLeader leader, IOException failure) {
+        if (failure instanceof ExpiredEventsException) {
+            return Status.OUT_OF_RANGE.withDescription(failure.getMessage()).asRuntimeException();
+        }
         if (!leader.getState().getHistory().isClosed()) {
             LOGGER.error(
                     "Cannot read the history of shard {}", leader.getReplica().getShardId(), failure);

@@ -2,9 +2,11 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.gridmarket.client.EventPage;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
@@ -18,9 +20,11 @@ import org.gridmarket.protocol.v1.LocateDevicesResponse;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
+import org.gridmarket.server.history.DeviceHistory;
 import org.gridmarket.server.shard.ShardHost;
 import org.gridmarket.server.shard.ShardLeader;
 import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.server.shard.ShardState;
 import org.gridmarket.server.shard.ShardView;
 
 /** The calls of the order path. */
@@ -71,23 +75,37 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     @Override
     public void listDeviceEvents(ListDeviceEventsRequest request, StreamObserver<ListDeviceEventsResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            String deviceId = request.getDeviceId();
-            caller.requireDevice(deviceId);
-            long afterSequence = Limits.checkRange("after sequence", request.getAfterSequence(), 0, Long.MAX_VALUE);
-            long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
-            DeviceDetail device = Statuses.requireFound(
-                    leader.getState().query(view -> view.queries().findDevice(deviceId)), "device '" + deviceId + "'");
-            long pageSize = limit == 0 ? WireLimits.MAX_PAGE_EVENTS : Math.min(limit, WireLimits.MAX_PAGE_EVENTS);
-            long eventCount = Math.min(pageSize, device.lastEventSequence() - afterSequence);
-            ListDeviceEventsResponse.Builder response =
-                    ListDeviceEventsResponse.newBuilder().setLastSequence(device.lastEventSequence());
-            if (eventCount > 0) {
-                response.setEvents(leader.getState()
-                        .getDeviceHistory()
-                        .listEvents(deviceId, device.lastPosition(), afterSequence + 1, afterSequence + eventCount));
-            }
-            return response.build();
+            caller.requireDevice(request.getDeviceId());
+            return readEventPage(request, leader.getState());
         });
+    }
+
+    private static ListDeviceEventsResponse readEventPage(ListDeviceEventsRequest request, ShardState state)
+            throws IOException {
+        String deviceId = request.getDeviceId();
+        long afterSequence = Limits.checkRange(
+                "after sequence", request.getAfterSequence(), EventPage.OLDEST_RETAINED, Long.MAX_VALUE);
+        long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
+        DeviceDetail device = Statuses.requireFound(
+                state.query(view -> view.queries().findDevice(deviceId)), "device '" + deviceId + "'");
+        ListDeviceEventsResponse.Builder response =
+                ListDeviceEventsResponse.newBuilder().setLastSequence(device.lastEventSequence());
+        DeviceHistory history = state.getDeviceHistory();
+        if (afterSequence == EventPage.OLDEST_RETAINED) {
+            long expiredBeforeMillis = state.readExpiredBeforeMillis();
+            afterSequence = expiredBeforeMillis == 0
+                    ? 0
+                    : history.findFirstSequence(device.lastPosition(), device.lastEventSequence()) - 1;
+            // Read again, because more events may have expired during the walk.
+            response.setExpiredBeforeMillis(afterSequence == 0 ? 0 : state.readExpiredBeforeMillis());
+        }
+        long pageSize = limit == 0 ? WireLimits.MAX_PAGE_EVENTS : Math.min(limit, WireLimits.MAX_PAGE_EVENTS);
+        long eventCount = Math.min(pageSize, device.lastEventSequence() - afterSequence);
+        if (eventCount > 0) {
+            response.setEvents(
+                    history.listEvents(deviceId, device.lastPosition(), afterSequence + 1, afterSequence + eventCount));
+        }
+        return response.build();
     }
 
     private static LocateDevicesResponse findDevices(LocateDevicesRequest request, Caller caller, ShardView view) {

@@ -17,12 +17,16 @@ final class CopiedChains {
         chains.forEach(chain -> chainsByDeviceId.put(chain.getDeviceId(), chain));
     }
 
-    /** Appends {@code event} unless it is a duplicate, which a source has if the feeder has been there before. */
-    void appendEvent(byte[] event, HandoffOutput output) {
+    /**
+     * Appends {@code event} unless it is a duplicate, which a source has if the feeder has been there before. If {@code
+     * hasExpiredEvents}, a gap starts a new chain.
+     */
+    void appendEvent(byte[] event, boolean hasExpiredEvents, HandoffOutput output) {
         HandoffState.Chain chain = getChain(EventFields.readDeviceId(event, 0, event.length));
         long sequence = EventFields.readSequence(event, 0, event.length);
-        if (sequence == chain.getLastSequence() + 1) {
-            long position = output.onCopiedEvent(chain.getLastPosition(), event);
+        boolean isNext = sequence == chain.getLastSequence() + 1;
+        if (isNext || (hasExpiredEvents && sequence > chain.getLastSequence())) {
+            long position = output.onCopiedEvent(isNext ? chain.getLastPosition() : DeviceEvent.NO_POSITION, event);
             chainsByDeviceId.put(
                     chain.getDeviceId(),
                     chain.toBuilder()
@@ -32,9 +36,15 @@ final class CopiedChains {
         }
     }
 
-    /** Returns the end of a chain, or throws {@link InvalidInputException} unless that is event {@code lastSequence}. */
-    long getLastPosition(String deviceId, long lastSequence) {
+    /**
+     * Returns the position of event {@code lastSequence}, which ends its chain. If that was not copied, it returns {@link
+     * DeviceEvent#NO_POSITION} if {@code hasExpiredEvents}, and otherwise throws {@link InvalidInputException}.
+     */
+    long getLastPosition(String deviceId, long lastSequence, boolean hasExpiredEvents) {
         HandoffState.Chain chain = getChain(deviceId);
+        if (hasExpiredEvents && chain.getLastSequence() < lastSequence) {
+            return DeviceEvent.NO_POSITION;
+        }
         if (chain.getLastSequence() != lastSequence) {
             throw new InvalidInputException("device '" + deviceId + "' has " + lastSequence + " events, but "
                     + chain.getLastSequence() + " were copied");

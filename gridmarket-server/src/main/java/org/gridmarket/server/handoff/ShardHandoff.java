@@ -44,6 +44,7 @@ public final class ShardHandoff {
     private ByteString packageBytes;
     private volatile HandoffProgress progress;
     private volatile long minRoutingVersion;
+    private volatile long expiredBeforeMillis;
 
     public ShardHandoff(HandoffState state, MarketShard markets, HandoffOutput output) {
         this.markets = markets;
@@ -54,6 +55,7 @@ public final class ShardHandoff {
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
         minRoutingVersion = state.getMinRoutingVersion();
+        expiredBeforeMillis = state.getExpiredBeforeMillis();
     }
 
     /** Returns whether {@code step} may void the shard's quotes, so that its entry should also tick. */
@@ -68,6 +70,7 @@ public final class ShardHandoff {
                 .addAllCopiedChains(chains.listChains())
                 .addAllDepartedMarketIds(departedMarketIds)
                 .setMinRoutingVersion(minRoutingVersion)
+                .setExpiredBeforeMillis(expiredBeforeMillis)
                 .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
                 .build();
     }
@@ -88,6 +91,11 @@ public final class ShardHandoff {
     /** Returns a routing version from which no table assigns a released market to this shard. */
     public long getMinRoutingVersion() {
         return minRoutingVersion;
+    }
+
+    /** Returns a market time before which the sources of moves emitted the events that they no longer had, or 0. */
+    public long getExpiredBeforeMillis() {
+        return expiredBeforeMillis;
     }
 
     /** Returns the encoded package, or null unless the shard is frozen for {@code moveId}. */
@@ -188,10 +196,15 @@ public final class ShardHandoff {
                 || delivery.getPackageOffset() != packageBytes.size()) {
             return;
         }
-        delivery.getEventsList().forEach(event -> chains.appendEvent(event.toByteArray(), output));
+        boolean hasExpiredEvents = progress.getHasExpiredEvents() || delivery.getExpiredBeforeMillis() > 0;
+        if (delivery.getExpiredBeforeMillis() > expiredBeforeMillis) {
+            expiredBeforeMillis = delivery.getExpiredBeforeMillis();
+        }
+        delivery.getEventsList().forEach(event -> chains.appendEvent(event.toByteArray(), hasExpiredEvents, output));
         packageBytes = packageBytes.concat(
                 ByteString.copyFrom(delivery.getPackagePart().asReadOnlyByteBuffer()));
         progress = progress.toBuilder()
+                .setHasExpiredEvents(hasExpiredEvents)
                 .setCopiedPosition(delivery.getToPosition())
                 .setPackageLength(packageBytes.size())
                 .build();
@@ -205,7 +218,8 @@ public final class ShardHandoff {
         MarketImport marketImport;
         try {
             marketImport = prepareImport(contents);
-            marketImport.relinkEvents(chains::getLastPosition);
+            marketImport.relinkEvents(
+                    (deviceId, sequence) -> chains.getLastPosition(deviceId, sequence, progress.getHasExpiredEvents()));
         } catch (InvalidInputException exception) {
             endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
             return;
@@ -230,7 +244,9 @@ public final class ShardHandoff {
 
     private void commitImport(MarketImport marketImport, HandoffPackage contents) {
         // The record precedes the events that the import emits.
-        output.onMove(contents.getRecord());
+        output.onMove(contents.getRecord().toBuilder()
+                .setHasExpiredEvents(progress.getHasExpiredEvents())
+                .build());
         marketImport.commit();
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
         adjustments.subtractRows(contents.getOpenRowsList());

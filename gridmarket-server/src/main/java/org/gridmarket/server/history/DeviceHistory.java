@@ -29,20 +29,49 @@ public final class DeviceHistory {
 
     private record Key(String deviceId, Numbering numbering, long sequence) {}
 
+    @FunctionalInterface
+    private interface Walk<T> {
+        T runFrom(long position) throws IOException;
+    }
+
     public DeviceHistory(History history) {
         this.history = history;
     }
 
-    /** Returns the events {@code firstSequence} to {@code lastSequence}, which the chain must contain. */
+    /** Returns the events {@code firstSequence} to {@code lastSequence}, or throws {@link ExpiredEventsException}. */
     public EventBatch listEvents(String deviceId, long lastPosition, long firstSequence, long lastSequence)
             throws IOException {
-        long[] positions = new long[Math.toIntExact(lastSequence - firstSequence + 1)];
+        Key last = new Key(deviceId, Numbering.EVENT, lastSequence);
+        try {
+            return walkChain(last, lastPosition, position -> readEvents(last, position, firstSequence));
+        } catch (ExpiredEventsException exception) {
+            throw new ExpiredEventsException(
+                    "event " + firstSequence + " of device '" + deviceId + "' is no longer retained");
+        }
+    }
+
+    /** Returns the sequence of the oldest retained event of a chain, or {@code lastSequence + 1} if it has none. */
+    public long findFirstSequence(long lastPosition, long lastSequence) throws IOException {
+        long firstSequence = lastSequence + 1;
+        try (HistoryReader reader = HistoryReader.createRandom(history)) {
+            for (long position = lastPosition;
+                    position >= history.getRetainedPosition();
+                    position = reader.getPreviousPosition()) {
+                reader.seek(position);
+                firstSequence--;
+            }
+        }
+        return firstSequence;
+    }
+
+    private EventBatch readEvents(Key last, long fromPosition, long firstSequence) throws IOException {
+        long[] positions = new long[Math.toIntExact(last.sequence() - firstSequence + 1)];
         EventBatchWriter events = new EventBatchWriter();
         try (HistoryReader reader = HistoryReader.createRandom(history)) {
-            long position = seekSequence(reader, new Key(deviceId, Numbering.EVENT, lastSequence), lastPosition);
+            long position = seekSequence(reader, last, fromPosition);
             for (int index = positions.length - 1; index >= 0; index--) {
                 positions[index] = position;
-                reader.seek(position);
+                seekEvent(reader, position);
                 position = reader.getPreviousPosition();
             }
             for (long eventPosition : positions) {
@@ -53,20 +82,41 @@ public final class DeviceHistory {
         return events.finish().build();
     }
 
-    /** Returns the encoded event that decided command {@code commandSequence}, which the chain must contain. */
+    /** Returns the encoded event that decided command {@code commandSequence}, or throws {@link ExpiredEventsException}. */
     public ByteString readDecision(HistoryReader reader, String deviceId, long lastPosition, long commandSequence)
             throws IOException {
-        seekSequence(reader, new Key(deviceId, Numbering.COMMAND, commandSequence), lastPosition);
+        Key target = new Key(deviceId, Numbering.COMMAND, commandSequence);
+        walkChain(target, lastPosition, position -> seekSequence(reader, target, position));
         return ByteString.copyFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
     }
 
-    private long seekSequence(HistoryReader reader, Key target, long lastPosition) throws IOException {
+    /** Starts {@code walk} at the cached position nearest to {@code target}, or at the end of the chain. */
+    private <T> T walkChain(Key target, long lastPosition, Walk<T> walk) throws IOException {
         long cachedSequence = (target.sequence() + STRIDE - 1) / STRIDE * STRIDE;
         Long cachedPosition =
                 cachedPositions.getIfPresent(new Key(target.deviceId(), target.numbering(), cachedSequence));
-        long position = cachedPosition == null ? lastPosition : cachedPosition;
-        while (position >= 0) {
-            reader.seek(position);
+        if (cachedPosition != null) {
+            try {
+                return walk.runFrom(cachedPosition);
+            } catch (ExpiredEventsException exception) {
+                // A feeder that has left and returned has newer copies of the cached events.
+            }
+        }
+        return walk.runFrom(lastPosition);
+    }
+
+    /** A chain that a move has copied ends without a link where the source's events had expired. */
+    private void seekEvent(HistoryReader reader, long position) throws IOException {
+        if (position < history.getRetainedPosition()) {
+            throw new ExpiredEventsException(position, history);
+        }
+        reader.seek(position);
+    }
+
+    private long seekSequence(HistoryReader reader, Key target, long fromPosition) throws IOException {
+        long position = fromPosition;
+        while (true) {
+            seekEvent(reader, position);
             long sequence = target.numbering() == Numbering.EVENT
                     ? EventFields.readSequence(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength())
                     : EventFields.readCommandSequence(
@@ -79,6 +129,5 @@ public final class DeviceHistory {
             }
             position = reader.getPreviousPosition();
         }
-        throw new IllegalStateException("the chain that ends at position " + lastPosition + " lacks " + target);
     }
 }

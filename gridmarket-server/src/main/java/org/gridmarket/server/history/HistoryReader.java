@@ -4,6 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,8 @@ public final class HistoryReader implements Closeable {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowPosition;
     private @Nullable FileChannel channel;
-    private long channelStartPosition;
+    private @Nullable Path channelFile;
+    private @Nullable CompactedSegment compacted;
     private int recordOffset;
 
     private HistoryReader(History history, int readBytes) {
@@ -50,12 +54,36 @@ public final class HistoryReader implements Closeable {
     }
 
     /**
+     * Moves to the first retained record at or after {@code position}, and returns its position.
+     *
+     * @throws ExpiredEventsException if that would skip a streamed event of a feeder that {@code feederFilter} accepts
+     */
+    public long seekRetained(long position, Predicate<String> feederFilter) throws IOException {
+        long nextPosition = position;
+        while (true) {
+            try {
+                seek(nextPosition);
+                return nextPosition;
+            } catch (ExpiredEventsException exception) {
+                CompactedSegment segment = loadCompacted(history.getSegment(nextPosition));
+                if (segment.hadEvents(nextPosition, feederFilter)) {
+                    throw exception;
+                }
+                nextPosition = segment.findNextPosition(nextPosition);
+            }
+        }
+    }
+
+    /**
      * Returns whether a record starts at the untrusted {@code position}, which must lie inside the history. A wrong
-     * position is told from a damaged file by reading the segment from its start.
+     * position is told from a damaged file by reading the segment from its start. An expired position cannot be
+     * checked, and counts as right.
      */
     public boolean isRecordPosition(long position) throws IOException {
         try {
             seek(position);
+            return true;
+        } catch (ExpiredEventsException exception) {
             return true;
         } catch (InvalidRecordException exception) {
             for (long next = history.getSegment(position).startPosition(); next <= position; next = getNextPosition()) {
@@ -65,7 +93,7 @@ public final class HistoryReader implements Closeable {
         }
     }
 
-    /** Returns a view of up to {@code length} unverified bytes. There are fewer at the end of a segment. */
+    /** Returns a view of up to {@code length} unverified bytes of a retained segment, or fewer at its end. */
     public ByteBuffer readBytes(long position, int length) throws IOException {
         int availableBytes = (int) Math.min(length, history.getSegment(position).endPosition() - position);
         loadWindow(position, availableBytes);
@@ -99,30 +127,55 @@ public final class HistoryReader implements Closeable {
 
     private void loadWindow(long position, int requiredBytes) throws IOException {
         if (position < windowPosition || position + requiredBytes > windowPosition + window.limit()) {
-            History.Segment segment = history.getSegment(position);
-            long availableBytes = segment.endPosition() - position;
-            if (requiredBytes > availableBytes) {
-                throw new InvalidRecordException(segment.file(), position);
+            try {
+                readSegment(history.getSegment(position), position, requiredBytes);
+            } catch (NoSuchFileException exception) {
+                // The segment may have been compacted since the lookup.
+                readSegment(history.getSegment(position), position, requiredBytes);
             }
-            readWindow(segment, position, (int) Math.min(availableBytes, Math.max(requiredBytes, readBytes)));
         }
         recordOffset = (int) (position - windowPosition);
     }
 
-    private void readWindow(History.Segment segment, long position, int length) throws IOException {
-        if (channel == null || channelStartPosition != segment.startPosition()) {
+    /** Fills the window from {@code position}. Of a compacted segment it reads one record, because the next is not adjacent. */
+    private void readSegment(History.Segment segment, long position, int requiredBytes) throws IOException {
+        long fileOffset = position - segment.startPosition();
+        long availableBytes = segment.endPosition() - position;
+        if (segment.compacted()) {
+            fileOffset = loadCompacted(segment).findFileOffset(position);
+            availableBytes = loadCompacted(segment).findFileOffset(position + 1) - fileOffset;
+            if (availableBytes == 0) {
+                throw new ExpiredEventsException(position, history);
+            }
+        }
+        if (requiredBytes > availableBytes) {
+            throw new InvalidRecordException(segment.file(), position);
+        }
+        readWindow(segment.file(), fileOffset, position, (int)
+                Math.min(availableBytes, Math.max(requiredBytes, readBytes)));
+    }
+
+    private CompactedSegment loadCompacted(History.Segment segment) throws IOException {
+        if (compacted == null || !compacted.segment().equals(segment)) {
+            compacted = CompactedSegment.read(segment);
+        }
+        return compacted;
+    }
+
+    private void readWindow(Path file, long fileOffset, long position, int length) throws IOException {
+        if (channel == null || !file.equals(channelFile)) {
             close();
-            channel = FileChannel.open(segment.file());
-            channelStartPosition = segment.startPosition();
+            channel = FileChannel.open(file);
+            channelFile = file;
         }
         window = window.capacity() < length
                 ? ByteBuffer.allocate(length)
                 : window.clear().limit(length);
         windowPosition = position;
         while (window.hasRemaining()) {
-            if (channel.read(window, position - channelStartPosition + window.position()) < 0) {
+            if (channel.read(window, fileOffset + window.position()) < 0) {
                 window.limit(0);
-                throw new InvalidRecordException(segment.file(), position);
+                throw new InvalidRecordException(file, position);
             }
         }
     }

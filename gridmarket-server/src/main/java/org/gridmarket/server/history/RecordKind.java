@@ -11,5 +11,10 @@ public enum RecordKind {
     /** An event that another shard emitted before its feeder moved here. It links like an event, and is not streamed. */
     COPIED_EVENT,
     /** An encoded {@code MoveRecord}: markets left or arrived at this position. It has no link. */
-    MOVE
+    MOVE;
+
+    /** Returns whether the payload is a device event. Only those records expire. */
+    public boolean isEvent() {
+        return this == EVENT || this == COPIED_EVENT;
+    }
 }

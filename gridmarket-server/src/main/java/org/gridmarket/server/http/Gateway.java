@@ -79,6 +79,7 @@ public final class Gateway {
             case UNAUTHENTICATED -> HttpException.unauthenticated(message);
             case PERMISSION_DENIED -> HttpException.permissionDenied(message);
             case NOT_FOUND -> HttpException.notFound(message);
+            case EXPIRED -> HttpException.expired(message);
             case OVERLOADED ->
                 new HttpException(HttpResponseStatus.TOO_MANY_REQUESTS, "overloaded", message)
                         .withRetryAfter(exception.getRetryAfterMillis());

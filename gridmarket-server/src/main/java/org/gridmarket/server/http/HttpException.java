@@ -37,6 +37,10 @@ public final class HttpException extends RuntimeException {
         return new HttpException(HttpResponseStatus.NOT_FOUND, "not_found", message);
     }
 
+    public static HttpException expired(String message) {
+        return new HttpException(HttpResponseStatus.GONE, "events_expired", message);
+    }
+
     public static HttpException unavailable(String message) {
         return new HttpException(HttpResponseStatus.SERVICE_UNAVAILABLE, "unavailable", message);
     }

@@ -7,9 +7,8 @@ import java.util.Set;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
-import org.gridmarket.server.history.History;
 import org.gridmarket.server.history.HistoryReader;
-import org.gridmarket.server.history.RecordKind;
+import org.gridmarket.server.shard.ShardState;
 
 /** Cuts the moving markets' events, and then their package, into deliveries. */
 final class DeliveryReader {
@@ -19,12 +18,12 @@ final class DeliveryReader {
     /** A package travels while its markets pause, and costs the destination far less per byte than events do. */
     private static final int PACKAGE_BYTES_PER_EVENT_BYTE = 8;
 
-    private final History history;
+    private final ShardState source;
     private final Set<String> marketIds;
     private final int maxEventBytes;
 
-    DeliveryReader(History history, List<String> marketIds, int maxEventBytes) {
-        this.history = history;
+    DeliveryReader(ShardState source, List<String> marketIds, int maxEventBytes) {
+        this.source = source;
         this.marketIds = Set.copyOf(marketIds);
         this.maxEventBytes = maxEventBytes;
     }
@@ -37,6 +36,8 @@ final class DeliveryReader {
                 .setFromPosition(destination.getCopiedPosition())
                 .setPackageOffset(offset);
         addEvents(delivery, Math.min(endPosition, delivery.getFromPosition() + MAX_SCANNED_BYTES));
+        // Read after the events, so that it covers any that expired meanwhile.
+        delivery.setExpiredBeforeMillis(source.readExpiredBeforeMillis());
         if (delivery.getToPosition() >= endPosition && !packageBytes.isEmpty()) {
             int endOffset = Math.min(packageBytes.size(), offset + PACKAGE_BYTES_PER_EVENT_BYTE * maxEventBytes);
             delivery.setPackagePart(packageBytes.substring(offset, endOffset))
@@ -47,11 +48,11 @@ final class DeliveryReader {
 
     private void addEvents(HandoffDelivery.Builder delivery, long limitPosition) throws IOException {
         long position = delivery.getFromPosition();
-        try (HistoryReader reader = HistoryReader.createSequential(history)) {
+        try (HistoryReader reader = HistoryReader.createSequential(source.getHistory())) {
             for (int eventBytes = 0;
                     position < limitPosition && eventBytes < maxEventBytes;
                     position = reader.getNextPosition()) {
-                reader.seek(position);
+                reader.seekRetained(position, feederId -> false);
                 if (isMovingEvent(reader)) {
                     delivery.addEvents(ByteString.copyFrom(
                             reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
@@ -63,7 +64,7 @@ final class DeliveryReader {
     }
 
     private boolean isMovingEvent(HistoryReader reader) {
-        return (reader.getKind() == RecordKind.EVENT || reader.getKind() == RecordKind.COPIED_EVENT)
+        return reader.getKind().isEvent()
                 && marketIds.contains(EventFields.readFeederId(
                         reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
     }

@@ -43,7 +43,7 @@ final class MoveDriver {
         this.move = move;
         this.source = source;
         this.cluster = cluster;
-        this.deliveries = new DeliveryReader(source.getHistory(), move.getMarketIdsList(), deliveryBytes);
+        this.deliveries = new DeliveryReader(source, move.getMarketIdsList(), deliveryBytes);
     }
 
     void completeMove() throws IOException, TimeoutException, InterruptedException {

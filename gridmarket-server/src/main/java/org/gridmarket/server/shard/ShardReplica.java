@@ -62,7 +62,7 @@ public final class ShardReplica {
                 "shard-" + shardId,
                 directory.getLogDirectory(),
                 () -> node.routing().getReplicaNodeIds(shardId),
-                new LogCallbacks()));
+                new LogCallbacks(replication.getOptions().snapshotLogBytes() / 2)));
     }
 
     public int getShardId() {
@@ -153,7 +153,12 @@ public final class ShardReplica {
     }
 
     private final class LogCallbacks implements StateMachine<Proposal> {
+        private final long historySegmentBytes;
         private SkippedInputs skippedInputs = new SkippedInputs();
+
+        LogCallbacks(long historySegmentBytes) {
+            this.historySegmentBytes = historySegmentBytes;
+        }
 
         @Override
         public void restore(@Nullable SnapshotSource snapshot) throws IOException {
@@ -181,7 +186,7 @@ public final class ShardReplica {
                 skippedInputs.save(skippedInputsFile);
             }
             node.clock().observeStamp(applier.getView().queries().getMarketMillis());
-            state = new ShardState(applier, new History(historyDirectory));
+            state = new ShardState(applier, new History(historyDirectory, historySegmentBytes));
         }
 
         @Override
@@ -258,7 +263,10 @@ public final class ShardReplica {
 
         @Override
         public SnapshotTask captureSnapshot() {
-            return new SnapshotWriter(Objects.requireNonNull(state), /* defersWrites= */ leader != null);
+            return new SnapshotWriter(
+                    Objects.requireNonNull(state),
+                    /* defersWrites= */ leader != null,
+                    reason -> getLog().reportCorruption(reason));
         }
 
         @Override

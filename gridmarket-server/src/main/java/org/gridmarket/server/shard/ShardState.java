@@ -40,6 +40,11 @@ public final class ShardState {
         return history;
     }
 
+    /** Returns a market time before which every expired event was emitted, here or on a move's source, or 0 if none has expired. */
+    public long readExpiredBeforeMillis() throws IOException {
+        return Math.max(history.readExpiredBeforeMillis(), handoff.getExpiredBeforeMillis());
+    }
+
     public DeviceHistory getDeviceHistory() {
         return deviceHistory;
     }

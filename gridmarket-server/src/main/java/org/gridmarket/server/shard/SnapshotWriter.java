@@ -3,13 +3,16 @@ package org.gridmarket.server.shard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.server.history.History;
+import org.gridmarket.server.history.InvalidRecordException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotWriter implements SnapshotTask {
     private final ShardState state;
     private final boolean defersWrites;
+    private final Consumer<String> corruptionHandler;
     private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
     private final SnapshotHeader header;
     private final List<History.Segment> segments;
@@ -35,10 +39,11 @@ final class SnapshotWriter implements SnapshotTask {
      * @param defersWrites whether the apply thread leaves all writing to the background thread. That shortens the shard's pause, but
      *     can hold a copy of the shard on the heap, which a young collection then promotes
      */
-    SnapshotWriter(ShardState state, boolean defersWrites) {
+    SnapshotWriter(ShardState state, boolean defersWrites, Consumer<String> corruptionHandler) {
         this.state = state;
         this.defersWrites = defersWrites;
-        this.segments = state.getHistory().listSegments();
+        this.corruptionHandler = corruptionHandler;
+        this.segments = new ArrayList<>(state.getHistory().listSegments());
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk));
     }
 
@@ -53,8 +58,28 @@ final class SnapshotWriter implements SnapshotTask {
                 chunks.clear();
             }
         }
+        try {
+            compactExpiredSegments(sink);
+        } catch (InvalidRecordException exception) {
+            if (!state.getHistory().isClosed()) {
+                corruptionHandler.accept(String.valueOf(exception.getMessage()));
+            }
+            throw exception;
+        }
         for (History.Segment segment : segments) {
-            sink.addAppendOnlyFile(segment.file(), segment.endPosition() - segment.startPosition());
+            sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
+        }
+    }
+
+    /** Deletes the events whose log entries leave the archive, in whole segments. The last segment may still grow. */
+    private void compactExpiredSegments(SnapshotSink sink) throws IOException {
+        History history = state.getHistory();
+        for (int index = 0; index < segments.size() - 1; index++) {
+            History.Segment segment = segments.get(index);
+            if (segment.startPosition() == history.getRetainedPosition()
+                    && sink.isExpired(segment.file(), segment.readLengthBytes())) {
+                segments.set(index, history.compactSegment(segment, sink.getDirectory()));
+            }
         }
     }
 

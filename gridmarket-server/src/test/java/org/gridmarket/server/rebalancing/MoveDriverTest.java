@@ -42,6 +42,26 @@ class MoveDriverTest {
     }
 
     @Test
+    void aMoveCarriesTheRetainedEventsWhenOlderOnesExpireMeanwhile() throws Exception {
+        boolean crashed = true;
+        for (int crashPoint = 0; crashed; crashPoint += 5) {
+            try (SimulatedCluster cluster = new SimulatedCluster(directory.resolve("crash-" + crashPoint))) {
+                cluster.setMillisPerCall(Duration.ofMinutes(2).toMillis());
+                cluster.setRetainedSegmentCount(1 + crashPoint % 3);
+                int expiredCount = 0;
+                crashed = false;
+                for (int destinationShardId : List.of(2, 1, 2)) {
+                    cluster.scheduleCrash(crashPoint);
+                    crashed |= cluster.moveMarkets(destinationShardId);
+                    assertThat(cluster.getAssignment().getMove().getError()).isEmpty();
+                    expiredCount = cluster.checkOwner(destinationShardId);
+                }
+                assertThat(expiredCount > 0).as("events have expired").isEqualTo(crashed);
+            }
+        }
+    }
+
+    @Test
     void theSourceResumesAMarketThatTheDestinationRejects() throws Exception {
         boolean crashed = true;
         for (int crashPoint = 0; crashed; crashPoint++) {

@@ -55,12 +55,14 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private final long[] chargesByShardIndex = new long[2];
     private final List<Runnable> pastCalls = new ArrayList<>();
     private final List<String> emittedEvents = new ArrayList<>();
+    private final List<Long> eventTimesMillis = new ArrayList<>();
     private ControlView control;
     private long marketMillis = TestClusters.CLOCK.startMillis();
     private long millisPerCall;
     private long nextSequence = 1;
     private int remainingCrashPoints = -1;
     private int unreachableShardId;
+    private int retainedSegmentCount = Integer.MAX_VALUE;
 
     static final class CrashException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -101,6 +103,11 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         unreachableShardId = shardId;
     }
 
+    /** Makes both shards delete their older events at each crash. */
+    void setRetainedSegmentCount(int segmentCount) {
+        retainedSegmentCount = segmentCount;
+    }
+
     /** Each call has two crash points: before and after its commit. */
     void scheduleCrash(int crashPoint) {
         remainingCrashPoints = crashPoint;
@@ -122,7 +129,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
             } catch (CrashException exception) {
                 crashed = true;
                 for (UnreplicatedShard shard : shards) {
-                    shard.restartFromSnapshot();
+                    shard.restartFromSnapshot(retainedSegmentCount);
                 }
             }
         }
@@ -149,8 +156,11 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                 .get(0);
     }
 
-    /** Repeats every call so far, as deposed leaders might, and then checks the owner and the device's history. */
-    void checkOwner(int shardId) throws IOException {
+    /**
+     * Repeats every call so far, as deposed leaders might, and then checks the owner and the device's history.
+     * Returns the number of its events that have expired.
+     */
+    int checkOwner(int shardId) throws IOException {
         Lists.reverse(pastCalls).forEach(Runnable::run);
         pastCalls.forEach(Runnable::run);
         assertThat(getAssignment().getShardId()).isEqualTo(shardId);
@@ -159,11 +169,18 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                 .repeats()
                 .get(0)
                 .lastPosition();
+        int expiredCount =
+                (int) getState(shardId).getDeviceHistory().findFirstSequence(lastPosition, emittedEvents.size()) - 1;
+        long expiredBeforeMillis = getState(shardId).readExpiredBeforeMillis();
+        assertThat(eventTimesMillis.subList(0, expiredCount))
+                .as("times of the missing events")
+                .allMatch(timeMillis -> timeMillis < expiredBeforeMillis);
         assertThat(DecodedEvent.decodeBatch(getState(shardId)
                         .getDeviceHistory()
-                        .listEvents(DEVICE_ID, lastPosition, 1, emittedEvents.size())))
+                        .listEvents(DEVICE_ID, lastPosition, expiredCount + 1, emittedEvents.size())))
                 .map(SimulatedCluster::describeEvent)
-                .isEqualTo(emittedEvents);
+                .isEqualTo(emittedEvents.subList(expiredCount, emittedEvents.size()));
+        return expiredCount;
     }
 
     @Override
@@ -275,6 +292,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         chargesByShardIndex[shardId - 1] += TestCommands.sumAmounts(event);
         if (event.getDeviceId().equals(DEVICE_ID)) {
             emittedEvents.add(describeEvent(event));
+            eventTimesMillis.add(event.getTimeMillis());
         }
     }
 

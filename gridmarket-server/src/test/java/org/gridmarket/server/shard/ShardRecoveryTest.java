@@ -136,7 +136,7 @@ class ShardRecoveryTest {
         assertThat(Audit.checkCluster(directory).totals().decisionCount()).isEqualTo(1);
     }
 
-    private static void moveLeader(ShardCluster cluster, String nodeId) {
+    static void moveLeader(ShardCluster cluster, String nodeId) {
         awaitCondition().ignoreExceptions().until(() -> {
             String leaderId = cluster.awaitLeaderId(FAR_SHARD);
             if (!leaderId.equals(nodeId)) {

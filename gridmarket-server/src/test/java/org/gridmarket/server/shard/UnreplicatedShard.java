@@ -1,5 +1,6 @@
 package org.gridmarket.server.shard;
 
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's real state, history and snapshots without a log or a thread: each entry commits at once. */
 public final class UnreplicatedShard implements AutoCloseable {
+    private static final long SEGMENT_BYTES = 1024;
+
     private final Path directory;
     private final ShardObserver observer;
     private final List<MarketMessage> sentMessages = new ArrayList<>();
@@ -56,10 +59,18 @@ public final class UnreplicatedShard implements AutoCloseable {
         return batch.build();
     }
 
-    /** Writes a snapshot, discards the state and loads the snapshot. */
-    public void restartFromSnapshot() throws IOException {
-        new SnapshotWriter(state, false)
-                .writeTo(Reflection.newProxy(SnapshotSink.class, (proxy, method, arguments) -> directory));
+    /** Writes a snapshot with the events of the last {@code retainedSegmentCount} segments, and restarts from it. */
+    public void restartFromSnapshot(int retainedSegmentCount) throws IOException {
+        List<Path> retainedFiles = Lists.reverse(state.getHistory().listSegments()).stream()
+                .limit(retainedSegmentCount)
+                .map(History.Segment::file)
+                .toList();
+        new SnapshotWriter(state, false, reason -> {})
+                .writeTo(Reflection.newProxy(
+                        SnapshotSink.class,
+                        (proxy, method, arguments) -> method.getName().equals("isExpired")
+                                ? !retainedFiles.contains((Path) arguments[0])
+                                : directory));
         state.close();
         state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
     }
@@ -71,6 +82,7 @@ public final class UnreplicatedShard implements AutoCloseable {
 
     private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
         return new ShardState(
-                EntryApplier.load(snapshot, new SkippedInputs(), observer), new History(directory.resolve("history")));
+                EntryApplier.load(snapshot, new SkippedInputs(), observer),
+                new History(directory.resolve("history"), SEGMENT_BYTES));
     }
 }

@@ -42,7 +42,8 @@ final class DeviceRoutes {
 
     private static CompletableFuture<Response> listEvents(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
-        long afterSequence = request.getQueryParameter("after").asLongOrElse(0, Long.MAX_VALUE, 0);
+        long afterSequence =
+                request.getQueryParameter("after").asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED);
         if (request.accepts(EventStream.CONTENT_TYPE)) {
             // A reconnecting browser repeats the URL, so the header takes precedence.
             long lastEventId = request.getHeader("Last-Event-ID").asLongOrElse(0, Long.MAX_VALUE, afterSequence);
@@ -75,7 +76,7 @@ final class DeviceRoutes {
                     CompletableFuture<Void> added = CompletableFuture.allOf();
                     for (DeviceDetail detail : devices) {
                         added = added.thenCompose(previous ->
-                                addHistory(statement, queries, detail.device().id(), 0));
+                                addHistory(statement, queries, detail.device().id(), EventPage.OLDEST_RETAINED));
                     }
                     return added;
                 })
@@ -87,8 +88,13 @@ final class DeviceRoutes {
     private static CompletableFuture<Void> addHistory(
             Statement statement, Queries queries, String deviceId, long afterSequence) {
         return queries.listDeviceEvents(deviceId, afterSequence, MAX_PAGE_SIZE).thenCompose(page -> {
+            if (page.expiredBeforeMillis() > 0) {
+                statement.checkRetention(deviceId, page.expiredBeforeMillis());
+            }
             page.events().forEach(event -> statement.addEvent(EventJson.of(event)));
-            long readSequence = afterSequence + page.events().size();
+            long readSequence = page.events().isEmpty()
+                    ? page.lastSequence()
+                    : page.events().get(page.events().size() - 1).getSequence();
             return readSequence < page.lastSequence()
                     ? addHistory(statement, queries, deviceId, readSequence)
                     : CompletableFuture.allOf();

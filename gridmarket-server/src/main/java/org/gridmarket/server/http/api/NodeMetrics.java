@@ -57,7 +57,8 @@ final class NodeMetrics {
             addCounter("apply.seconds", "Time spent applying entries", (double) load.applyNanos() / 1e9);
             addCounter("overload.refusals", "Commands refused with a retry-after", load.refusedCommandCount());
             addGauge("queued.commands", "Commands that wait for a log entry", load.queuedCommandCount());
-            addGauge("history.bytes", "Size of the event history", load.historyBytes());
+            addGauge(
+                    "history.bytes", "Bytes appended to the event history, expired ones included", load.historyBytes());
         }
 
         void addStatus(ReplicaStatus status) {

@@ -1,17 +1,24 @@
 package org.gridmarket.server.http.api;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.server.http.HttpException;
 
 /** Sums a home's schedule changes that start in a period, order by order. */
 final class Statement {
+    /** The longest horizon, plus the slot in which it ends. */
+    private static final Duration MAX_LEAD_TIME = Duration.ofHours(Parameter.HORIZON_HOURS.getMaximum() + 1L);
+
     private final String homeId;
     private final Period period;
     private final List<Line> lines = new ArrayList<>();
@@ -45,6 +52,18 @@ final class Statement {
     Statement(String homeId, Period period) {
         this.homeId = homeId;
         this.period = period;
+    }
+
+    /** Throws unless the period starts after every change that a device's expired events can have made. */
+    void checkRetention(String deviceId, long expiredBeforeMillis) {
+        Instant completeFrom = Instant.ofEpochMilli(expiredBeforeMillis)
+                .truncatedTo(ChronoUnit.HOURS)
+                .plus(MAX_LEAD_TIME);
+        if (period.fromMillis() < completeFrom.toEpochMilli()) {
+            throw HttpException.expired("some events of device '" + deviceId
+                            + "' are no longer retained, so 'from' must be " + completeFrom + " or later")
+                    .withDetail("earliestFrom", completeFrom);
+        }
     }
 
     /** Adds an event. Each device's events must arrive in sequence. */
