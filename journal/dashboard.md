@@ -20,8 +20,10 @@ changes was not built: nearly every figure changes every second, and polling nee
 The cache had a consequence that was not planned. The gateway used to leave authorization to the shards, so a cached answer would
 have gone to any token. It now looks the token up in the node's own copy of the control state before it reads the cache.
 
-Still open: a listing holds the lock for up to 13 ms at 3,104 markets a shard, and once for each node with viewers. The shard
-would have to describe markets in parts to release it. On the serving node, each viewer costs 14 ms a second of filtering,
+A listing first held the lock for up to 13 ms at 3,104 markets a shard. It now releases the lock every 0.5 ms. Releasing it after
+each market was rejected without a run: the lock is fair, so behind a backlog of 40 ms entries a listing would take two minutes.
+
+Still open: on the serving node, each viewer costs 14 ms a second of filtering,
 sorting and encoding; identical pages could be shared as well.
 
 ## A shard that is down

@@ -65,6 +65,11 @@ public final class ShardQueries {
                 .toList();
     }
 
+    /** Returns the overview of a market of this shard. */
+    public MarketOverview getOverview(String marketId) {
+        return new MarketDescriber(markets.get(marketId)).describeOverview();
+    }
+
     /** Returns the last tick's quote. Its age is as of the last stamp; the caller adds the time since then. */
     public @Nullable Quote findQuote(String marketId) {
         Market market = markets.find(marketId);
@@ -102,17 +107,17 @@ public final class ShardQueries {
                 .toList();
     }
 
-    /** Returns the devices of a home. It scans every device of the shard. */
-    public List<DeviceDetail> listHomeDevices(String homeId) {
+    /** Returns the devices that a home has in a market of this shard. It scans every device of that market. */
+    public List<DeviceDetail> listHomeDevices(String marketId, String homeId) {
         List<DeviceDetail> details = new ArrayList<>();
-        forEachFeeder(feeder -> {
+        if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
             DeviceTable devices = feeder.getDevices();
             for (int device = 0; device < devices.getDeviceCount(); device++) {
                 if (devices.hasHomeId(devices.getHome(device), homeId)) {
                     details.add(feeder.getQueries().describeDevice(device));
                 }
             }
-        });
+        }
         return details;
     }
 

@@ -248,7 +248,7 @@ final class ProgressChecker {
         }
         Side oppositeSide = terms.side() == Side.BUY ? Side.SELL : Side.BUY;
         return terms.side().getDirection().getSign() * (terms.limitPrice() - price.energyPrice()) >= 0
-                && grid.getQueries(device.feederId()).listHomeDevices(device.homeId()).stream()
+                && grid.getQueries(device.feederId()).listHomeDevices(device.feederId(), device.homeId()).stream()
                         .allMatch(other -> sumBookedWatts(other.orders(), oppositeSide, slot) == 0);
     }
 

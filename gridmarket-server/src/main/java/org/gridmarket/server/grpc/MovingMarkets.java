@@ -7,16 +7,21 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLeader;
 import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.server.shard.ShardState;
+import org.gridmarket.server.shard.ShardView;
 
 /** Keeps a read from reporting that something does not exist, when its market may only be between two shards. */
 final class MovingMarkets {
+    private static final long MAX_LOCK_NANOS = 500_000;
+
     private MovingMarkets() {}
 
     /** Turns {@code NOT_FOUND} into a retryable status if the shard may have been frozen during the read. */
@@ -26,14 +31,37 @@ final class MovingMarkets {
         return mayBeMoving && failure.getStatus().getCode() == Status.Code.NOT_FOUND ? createFailure() : failure;
     }
 
-    /** Runs a query whose result would silently lack a frozen market. */
-    static <T> T queryAllMarkets(ShardLeader leader, Function<ShardQueries, T> query) {
-        return leader.getState().query(view -> {
+    /**
+     * Runs {@code query} on each market. It releases the shard's lock every {@link #MAX_LOCK_NANOS}, so log entries are
+     * applied during the scan. It fails if the result would lack a market that is moving away.
+     */
+    static <T> List<T> queryEachMarket(ShardState state, BiFunction<ShardQueries, String, T> query) {
+        List<String> marketIds = state.query(view -> {
             if (view.handoff().isFrozen()) {
                 throw createFailure();
             }
-            return query.apply(view.queries());
+            return view.queries().listMarketIds();
         });
+        List<T> results = new ArrayList<>(marketIds.size());
+        while (results.size() < marketIds.size()) {
+            List<String> remainingIds = marketIds.subList(results.size(), marketIds.size());
+            results.addAll(state.query(view -> queryUntilTimeout(view, remainingIds, query)));
+        }
+        return results;
+    }
+
+    private static <T> List<T> queryUntilTimeout(
+            ShardView view, List<String> marketIds, BiFunction<ShardQueries, String, T> query) {
+        long startNanos = System.nanoTime();
+        List<T> results = new ArrayList<>();
+        do {
+            String marketId = marketIds.get(results.size());
+            if (view.handoff().hasDeparted(marketId)) {
+                throw createFailure();
+            }
+            results.add(query.apply(view.queries(), marketId));
+        } while (results.size() < marketIds.size() && System.nanoTime() - startNanos < MAX_LOCK_NANOS);
+        return results;
     }
 
     /** Returns an interceptor that adds {@link Trailers#MIN_ROUTING_VERSION} to each call. */

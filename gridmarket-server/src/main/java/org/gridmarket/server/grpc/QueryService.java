@@ -4,6 +4,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.ShardQueries;
@@ -53,7 +54,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             caller.requireAllDevices();
             ListMarketsResponse.Builder response = ListMarketsResponse.newBuilder();
-            MovingMarkets.queryAllMarkets(leader, ShardQueries::listMarkets)
+            MovingMarkets.queryEachMarket(leader.getState(), ShardQueries::getOverview)
                     .forEach(market -> response.addMarkets(MarketViewCodec.encode(market)));
             return response.build();
         });
@@ -91,21 +92,17 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
         });
     }
 
-    /** Holds the shard's lock for one feeder at a time, so log entries are applied during the scan. */
     @Override
     public void countDevices(ShardRequest request, StreamObserver<CountDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             DeviceScope scope = caller.getScope();
             CountDevicesResponse.Builder response = CountDevicesResponse.newBuilder();
-            for (String marketId : MovingMarkets.queryAllMarkets(leader, ShardQueries::listMarketIds)) {
-                long deviceCount =
-                        MovingMarkets.queryAllMarkets(leader, queries -> queries.listDevices(marketId)).stream()
-                                .filter(device -> scope.contains(device.id()))
-                                .count();
-                if (deviceCount > 0) {
-                    response.putDeviceCountsByFeederId(marketId, (int) deviceCount);
-                }
-            }
+            MovingMarkets.queryEachMarket(
+                            leader.getState(),
+                            (queries, marketId) -> Map.entry(marketId, countDevicesInScope(queries, marketId, scope)))
+                    .stream()
+                    .filter(count -> count.getValue() > 0)
+                    .forEach(count -> response.putDeviceCountsByFeederId(count.getKey(), count.getValue()));
             return response.build();
         });
     }
@@ -134,7 +131,11 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     public void listHomeDevices(ListHomeDevicesRequest request, StreamObserver<ListHomeDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             ListHomeDevicesResponse.Builder response = ListHomeDevicesResponse.newBuilder();
-            MovingMarkets.queryAllMarkets(leader, queries -> queries.listHomeDevices(request.getHomeId())).stream()
+            MovingMarkets.queryEachMarket(
+                            leader.getState(),
+                            (queries, marketId) -> queries.listHomeDevices(marketId, request.getHomeId()))
+                    .stream()
+                    .flatMap(List::stream)
                     .filter(detail -> caller.canReadDevice(detail.device().id()))
                     .forEach(detail -> response.addDevices(DeviceViewCodec.encode(detail)));
             return response.build();
@@ -172,6 +173,12 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                 ListSettlementResponse.newBuilder().setHistoryPosition(view.historyPosition());
         rows.forEach(row -> response.addRows(MarketViewCodec.encode(row)));
         return response.build();
+    }
+
+    private static int countDevicesInScope(ShardQueries queries, String marketId, DeviceScope scope) {
+        return (int) queries.listDevices(marketId).stream()
+                .filter(device -> scope.contains(device.id()))
+                .count();
     }
 
     private static GetShardResponse describeShard(ShardView view) {

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The markets of all shards. A listing holds a shard's lock, so a node requests at most one a second from each shard,
+ * The markets of all shards. A listing costs a shard CPU time, so a node requests at most one a second from each shard,
  * however many dashboards it serves.
  */
 final class MarketCache {
