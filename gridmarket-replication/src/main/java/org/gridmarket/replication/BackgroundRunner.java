@@ -5,24 +5,35 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Runs work for which no client waits at the lowest thread priority. It needs threads of its own, because Linux lets no
+ * Runs work for which no client waits at the lowest thread priority. It needs a thread of its own, because Linux lets no
  * unprivileged thread raise its priority again. A task must start no thread, which would inherit the priority.
  */
 public final class BackgroundRunner {
-    /** Callers block, so it has at most two threads for each replica. It has none when idle. */
-    private static final ExecutorService THREADS =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("background", true, Thread.MIN_PRIORITY));
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 5;
 
-    private BackgroundRunner() {}
+    /** Its one caller blocks, which bounds the queue. It has no thread while idle, so it needs no shutdown. */
+    private final Executor executor;
+
+    public BackgroundRunner(String threadName) {
+        executor = new ThreadPoolExecutor(
+                0,
+                1,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(threadName, true, Thread.MIN_PRIORITY));
+    }
 
     /** Blocks until {@code task} has ended, and returns its result or throws its exception. */
-    public static <T> T runTask(Callable<T> task) throws IOException {
+    public <T> T runTask(Callable<T> task) throws IOException {
         CompletableFuture<T> result = new CompletableFuture<>();
-        THREADS.execute(() -> {
+        executor.execute(() -> {
             try {
                 result.complete(task.call());
             } catch (Throwable failure) {

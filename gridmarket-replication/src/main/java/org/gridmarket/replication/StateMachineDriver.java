@@ -43,6 +43,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final PendingAppends<C> pendingAppends;
     private final SnapshotTrigger snapshotTrigger;
     private final Duration archiveRetention;
+    private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot");
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private volatile boolean leading;
     private volatile long appliedIndex;
@@ -124,7 +125,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
-            boolean saved = context.runOrFail(() -> BackgroundRunner.runTask(() -> {
+            boolean saved = context.runOrFail(() -> snapshotRunner.runTask(() -> {
                 long startNanos = getThreadCpuNanos();
                 task.writeTo(new BuilderSink(builder));
                 // The commit archives the log, which costs the same at any snapshot interval.

@@ -8,10 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BackgroundRunnerTest {
+    private final BackgroundRunner runner = new BackgroundRunner("test");
+
     @Test
     void interruptedCallerWaitsForTheLowPriorityTask() throws IOException {
         Thread.currentThread().interrupt();
-        int priority = BackgroundRunner.runTask(() -> Thread.currentThread().getPriority());
+        int priority = runner.runTask(() -> Thread.currentThread().getPriority());
 
         assertThat(Thread.interrupted()).isTrue();
         assertThat(priority).isEqualTo(Thread.MIN_PRIORITY);
@@ -20,7 +22,7 @@ class BackgroundRunnerTest {
     @Test
     void callerGetsTheTasksOwnException() {
         for (Exception expected : List.of(new IOException("disk"), new IllegalStateException("engine"))) {
-            assertThatThrownBy(() -> BackgroundRunner.runTask(() -> {
+            assertThatThrownBy(() -> runner.runTask(() -> {
                         throw expected;
                     }))
                     .isSameAs(expected);

@@ -154,6 +154,7 @@ public final class ShardReplica {
 
     private final class LogCallbacks implements StateMachine<Proposal> {
         private final long historySegmentBytes;
+        private final BackgroundRunner backgroundRunner = new BackgroundRunner("apply");
         private SkippedInputs skippedInputs = new SkippedInputs();
 
         LogCallbacks(long historySegmentBytes) {
@@ -198,7 +199,7 @@ public final class ShardReplica {
             try {
                 outcome = hasPriority()
                         ? applyOrRecordFailure(index, term, entry)
-                        : BackgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
+                        : backgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
             } catch (IOException | RuntimeException exception) {
                 if (proposal != null) {
                     proposal.fail(createNotLeaderException());
