@@ -21,7 +21,7 @@ final class SnapshotTrigger {
     private double jitterFactor;
     private long byteCount;
     private long entryCount;
-    private long applyNanos;
+    private volatile long applyNanos;
     private volatile long snapshotNanos;
 
     SnapshotTrigger(ReplicationOptions options) {
@@ -42,6 +42,7 @@ final class SnapshotTrigger {
                 || entryCount / OVERDUE_FACTOR >= options.snapshotEntryCount();
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes applyNanos.
     void recordEntry(int sizeBytes, long cpuNanos) {
         byteCount += sizeBytes;
         entryCount++;
@@ -50,7 +51,8 @@ final class SnapshotTrigger {
 
     /** Records the CPU time for writing or loading the state. Any thread may call it. */
     void recordSnapshot(long cpuNanos) {
-        snapshotNanos = cpuNanos;
+        // The entries since the capture did the copy-on-write part of the work.
+        snapshotNanos = cpuNanos + applyNanos;
     }
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */

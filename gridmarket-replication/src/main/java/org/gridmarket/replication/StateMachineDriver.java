@@ -11,8 +11,6 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +31,6 @@ import org.slf4j.LoggerFactory;
 /** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
 final class StateMachineDriver<C> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ReplicaContext context;
@@ -101,9 +98,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         context.requireRunning();
         ByteBuffer data = entry.getData().slice();
         int sizeBytes = data.remaining();
-        long startNanos = getThreadCpuNanos();
+        long startNanos = BackgroundRunner.getThreadCpuNanos();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
-        snapshotTrigger.recordEntry(sizeBytes, getThreadCpuNanos() - startNanos);
+        snapshotTrigger.recordEntry(sizeBytes, BackgroundRunner.getThreadCpuNanos() - startNanos);
         appliedIndex = entry.getIndex();
     }
 
@@ -126,10 +123,10 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
             boolean saved = context.runOrFail(() -> snapshotRunner.runTask(() -> {
-                long startNanos = getThreadCpuNanos();
+                long startNanos = BackgroundRunner.getThreadCpuNanos();
                 task.writeTo(new BuilderSink(builder));
                 // The commit archives the log, which costs the same at any snapshot interval.
-                snapshotTrigger.recordSnapshot(getThreadCpuNanos() - startNanos);
+                snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
                 waitUntilDurable(position);
                 builder.commitSnapshot();
                 return position;
@@ -153,9 +150,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         snapshotTrigger.resetThresholds();
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> {
-            long startNanos = getThreadCpuNanos();
+            long startNanos = BackgroundRunner.getThreadCpuNanos();
             stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
-            snapshotTrigger.recordSnapshot(getThreadCpuNanos() - startNanos);
+            snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
             appliedIndex = snapshot.getPosition().index();
         });
     }
@@ -191,11 +188,6 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public void onError(RaftException error) {
         context.termination().complete(new IOException("Raft error: " + error.getStatus(), error));
-    }
-
-    /** Unlike elapsed time, this does not depend on the node's load or the thread's priority. */
-    private static long getThreadCpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
     }
 
     private static Status createStoppedStatus() {

@@ -20,6 +20,19 @@ class BackgroundRunnerTest {
     }
 
     @Test
+    void callersCpuTimeIncludesItsTask() throws IOException {
+        long expectedNanos = 100_000_000;
+        long startNanos = BackgroundRunner.getThreadCpuNanos();
+        runner.runTask(() -> {
+            long endNanos = BackgroundRunner.getThreadCpuNanos() + expectedNanos;
+            while (BackgroundRunner.getThreadCpuNanos() < endNanos) {}
+            return endNanos;
+        });
+
+        assertThat(BackgroundRunner.getThreadCpuNanos() - startNanos).isGreaterThanOrEqualTo(expectedNanos);
+    }
+
+    @Test
     void callerGetsTheTasksOwnException() {
         for (Exception expected : List.of(new IOException("disk"), new IllegalStateException("engine"))) {
             assertThatThrownBy(() -> runner.runTask(() -> {
