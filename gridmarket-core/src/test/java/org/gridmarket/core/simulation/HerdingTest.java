@@ -14,7 +14,7 @@ import org.gridmarket.core.market.MarketShard;
 import org.junit.jupiter.api.Test;
 
 class HerdingTest {
-    private static final int FEEDER_COUNT = 100;
+    private static final int FEEDER_COUNT = Integer.getInteger("feederCount", 100);
     private static final int TICKS_PER_SECOND = 1000 / MarketShard.TICK_MILLIS;
 
     private final RandomChoices random = new RandomChoices(1);
@@ -24,8 +24,8 @@ class HerdingTest {
     private static TestGrid createGrid() {
         GridBuilder builder = new GridBuilder()
                 .useDefaultPolicy()
-                .addNode("gsp", null, 3_000_000)
-                .addNode("substation", "gsp", 2_000_000)
+                .addNode("gsp", null, 30_000L * FEEDER_COUNT)
+                .addNode("substation", "gsp", 20_000L * FEEDER_COUNT)
                 .assignShard("substation", 1);
         for (int index = 0; index < FEEDER_COUNT; index++) {
             String feederId = "feeder-" + index;
@@ -46,7 +46,8 @@ class HerdingTest {
         deviceIds.forEach(deviceId -> grid.place(deviceId, drawOrder()));
         grid.runPriceRounds();
 
-        for (int commandsPerSecond : new int[] {40, 40, 400, 400, 4000, 4000}) {
+        for (int ratePerHundredFeeders : new int[] {40, 40, 400, 400, 4000, 4000}) {
+            int commandsPerSecond = ratePerHundredFeeders * FEEDER_COUNT / 100;
             Map<String, Integer> countsByRecipientId = countMessagesForOneSecond(commandsPerSecond);
 
             System.out.printf(

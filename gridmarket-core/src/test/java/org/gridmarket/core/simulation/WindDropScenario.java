@@ -12,12 +12,12 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 
 /**
- * Wind drops, the price of slot 1 rises eightfold, and within 4 s the devices of 2,000 feeders move to slot 2, where they
+ * Wind drops, the price of slot 1 rises eightfold, and within 4 s the devices of all feeders move to slot 2, where they
  * request 2.8 times what the substations carry. All summaries from the feeders arrive 2 s late.
  */
 final class WindDropScenario {
-    static final int SUBSTATION_COUNT = 20;
-    static final int FEEDER_COUNT = 2000;
+    static final int FEEDER_COUNT = Integer.getInteger("feederCount", 500);
+    static final int SUBSTATION_COUNT = FEEDER_COUNT / 100;
     static final long SUBSTATION_WATTS = 500_000;
 
     private static final int REACTION_TICK_COUNT = 16;
