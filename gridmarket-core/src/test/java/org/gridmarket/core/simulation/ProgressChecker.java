@@ -3,8 +3,6 @@ package org.gridmarket.core.simulation;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -48,12 +46,21 @@ final class ProgressChecker {
     /** The time for both sides to rebuild a curve, release a step and use a grant. */
     private static final long TURN_SECONDS = 2;
 
+    /** The time for the last turn to take effect in the whole tree. */
+    private static final long SETTLING_SECONDS = 10;
+
     private static final long MIN_DEADBAND_WATTS = 200;
 
     private final TestGrid grid;
     private final List<Violation> violations = new ArrayList<>();
 
-    private record Violation(Invariant invariant, long timeoutSeconds, Supplier<String> message) {}
+    private record Violation(Invariant invariant, long stepWatts, Supplier<String> message) {
+        long computeTimeoutSeconds() {
+            return stepWatts == 0 || stepWatts >= MIN_STEP_WATTS
+                    ? TIMEOUT_SECONDS
+                    : TURN_SECONDS * RandomWorkload.MAX_LIMIT_WATTS / stepWatts;
+        }
+    }
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
@@ -61,27 +68,28 @@ final class ProgressChecker {
 
     /** Ticks until all liveness invariants hold at once, or throws when all violations have outlasted their timeouts. */
     void awaitProgress() {
+        long timeoutSeconds = TIMEOUT_SECONDS;
         for (long seconds = 1; ; seconds++) {
             grid.runTicks(1000 / MarketShard.TICK_MILLIS);
             violations.clear();
             checkChanges();
             checkOrders();
-            if (violations.isEmpty()) {
+            for (Violation violation : violations) {
+                timeoutSeconds = Math.max(
+                        timeoutSeconds, Math.min(seconds + SETTLING_SECONDS, violation.computeTimeoutSeconds()));
+            }
+            if (violations.isEmpty() || seconds >= timeoutSeconds) {
+                violations.forEach(
+                        violation -> violation.invariant().check(violation.stepWatts() == 0, violation.message()));
                 return;
             }
-            Violation last = Collections.max(violations, Comparator.comparingLong(Violation::timeoutSeconds));
-            last.invariant().check(seconds < last.timeoutSeconds(), last.message());
         }
     }
 
     private void expectProgress(
             Invariant invariant, boolean condition, LongSupplier stepWatts, Supplier<String> message) {
-        long watts = condition ? 0 : Math.min(MIN_STEP_WATTS, stepWatts.getAsLong());
-        if (watts > 0) {
-            violations.add(new Violation(
-                    invariant,
-                    watts == MIN_STEP_WATTS ? TIMEOUT_SECONDS : TURN_SECONDS * RandomWorkload.MAX_LIMIT_WATTS / watts,
-                    message));
+        if (!condition) {
+            violations.add(new Violation(invariant, stepWatts.getAsLong(), message));
         }
     }
 
@@ -153,15 +161,15 @@ final class ProgressChecker {
                         direction);
     }
 
-    /** Returns the largest turn of trades. Trades also wait for the slot's curtailments, which reserve headroom. */
-    private long computeTradeStepWatts(String feederId, int slot) {
-        String parentId = grid.getMarket(feederId).overview().node().parentId();
-        long watts = parentId == null
-                ? MIN_STEP_WATTS
-                : Direction.BOTH.stream()
-                        .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(parentId, slot, direction)))
-                        .sum();
-        return Math.min(watts, computeCurtailmentStepWatts(slot));
+    /** Returns the smallest turn of trades that idles usable headroom. Trades also wait for the slot's curtailments, which reserve headroom. */
+    private long computeTradeStepWatts(int slot) {
+        return grid.listMarketIds().stream()
+                .filter(id -> hasNettedChildren(id, slot))
+                .mapToLong(id -> Direction.BOTH.stream()
+                        .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(id, slot, direction)))
+                        .sum())
+                .filter(watts -> watts >= MIN_USABLE_WATTS)
+                .reduce(computeCurtailmentStepWatts(slot), Math::min);
     }
 
     private void checkOrders() {
@@ -188,7 +196,7 @@ final class ProgressChecker {
                     Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
                             || headroomWatts < MIN_USABLE_WATTS + sumDeadbandWatts(slot, direction),
-                    () -> computeTradeStepWatts(device.feederId(), slot),
+                    () -> computeTradeStepWatts(slot),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
     }
@@ -201,7 +209,7 @@ final class ProgressChecker {
                 headroomWatts < MIN_USABLE_WATTS
                         || !canUsePower(device, order, slot)
                         || !acceptsEnergyPrice(device.device(), order.terms(), slot),
-                () -> computeTradeStepWatts(device.device().feederId(), slot),
+                () -> computeTradeStepWatts(slot),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
     }
