@@ -1,11 +1,18 @@
 package org.gridmarket.core.allowance;
 
+import java.util.BitSet;
 import org.gridmarket.core.state.Codec;
 
 /** The part of a market that hands its allowance on: to orders at a feeder, and to children at any other node. */
 public interface Allocator {
     /** Notes that the boundary or the capacity of {@code row} changed. */
     void invalidate(int row);
+
+    default void invalidateAll(BitSet rows) {
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            invalidate(row);
+        }
+    }
 
     /** Reconsiders every row, because the lead times or the rules changed. */
     void review();

@@ -1,7 +1,7 @@
 package org.gridmarket.core.allowance;
 
+import java.util.BitSet;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
@@ -202,16 +202,18 @@ public final class Boundary {
         return changed;
     }
 
-    /** Receives a signal, and passes each row that it changes to {@code onChange}. */
-    public void receive(Update signal, IntConsumer onChange) {
-        link.receive(signal, row -> {
+    /** Receives a signal, and returns the rows that it changes. */
+    public BitSet receive(Update signal) {
+        BitSet changedRows = new BitSet();
+        link.receive(signal, changedRows::set);
+        for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
             copyFromLink(row);
-            onChange.accept(row);
-        });
+        }
         // Recovery changes totals without a row.
         for (int row = 0; recoveryPhase != RecoveryPhase.NONE && row < rows.getRowCount(); row++) {
             copyFromLink(row);
         }
+        return changedRows;
     }
 
     private void copyFromLink(int row) {

@@ -52,7 +52,7 @@ public final class Curve {
         columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
         applyCapacity(boundary, row);
         // A waiting release is reported however small it is.
-        if (exact || passesDeadband(boundary, row) || queue.findMarginalRank(0) == RankHistogram.RELEASE_RANK) {
+        if (exact || passesDeadband(boundary, row) || queue.hasRelease()) {
             writeSummary(boundary.getLink(), row);
         }
     }

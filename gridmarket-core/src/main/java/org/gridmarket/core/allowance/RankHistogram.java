@@ -1,8 +1,9 @@
 package org.gridmarket.core.allowance;
 
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
 
-/** Requested power by rank, highest rank first. It is scratch space for building and clearing curves. */
+/** Requested power by rank, highest rank first. It is scratch space, and answers one query after each refill. */
 public final class RankHistogram {
     /** Ranks from this one up never share a band with lower ones. */
     public static final int PRIORITY_RANK = 1 << 30;
@@ -17,11 +18,13 @@ public final class RankHistogram {
     private long[] watts = new long[16];
     private int size;
     private boolean sorted = true;
+    private boolean hasRelease;
     private long totalWatts;
 
     public void clear() {
         size = 0;
         sorted = true;
+        hasRelease = false;
         totalWatts = 0;
     }
 
@@ -40,6 +43,7 @@ public final class RankHistogram {
         }
         watts[index] += addedWatts;
         totalWatts += addedWatts;
+        hasRelease |= rank == RELEASE_RANK;
     }
 
     private int findIndex(int rank) {
@@ -69,29 +73,40 @@ public final class RankHistogram {
         size++;
     }
 
-    /** Sorts the entries, highest rank first, and merges those of equal rank. */
-    private void sortEntries() {
+    /**
+     * Sorts the entries, highest rank first, and merges those of equal rank. A long queue far exceeds what can be served, so
+     * this drops the entries that lie more than a band count beyond the best {@code neededWatts}.
+     */
+    private void sortEntries(long neededWatts) {
         if (sorted) {
             return;
         }
-        long[] keys = new long[size];
-        Arrays.setAll(keys, index -> ((long) ranks[index] << Integer.SIZE) | index);
-        Arrays.sort(keys);
+        long[] heap = new long[size];
+        Arrays.setAll(heap, index -> ((long) -ranks[index] << Integer.SIZE) | index);
+        LongHeapPriorityQueue entries = new LongHeapPriorityQueue(heap);
         long[] unsortedWatts = Arrays.copyOf(watts, size);
         size = 0;
-        for (int index = keys.length - 1; index >= 0; index--) {
-            int rank = (int) (keys[index] >> Integer.SIZE);
+        long coveredWatts = 0;
+        for (int surplusCount = 0; !entries.isEmpty() && surplusCount <= Summary.BAND_COUNT; ) {
+            long key = entries.dequeueLong();
+            int rank = (int) -(key >> Integer.SIZE);
             if (size == 0 || ranks[size - 1] != rank) {
                 insert(size, rank);
+                surplusCount += coveredWatts > neededWatts ? 1 : 0;
             }
-            watts[size - 1] += unsortedWatts[(int) keys[index]];
+            watts[size - 1] += unsortedWatts[(int) key];
+            coveredWatts += unsortedWatts[(int) key];
         }
         sorted = true;
     }
 
+    boolean hasRelease() {
+        return hasRelease;
+    }
+
     /** Returns the highest rank whose demand {@code availableWatts} does not cover in full, or -1 if it covers all. */
     public int findMarginalRank(long availableWatts) {
-        sortEntries();
+        sortEntries(availableWatts);
         long coveredWatts = 0;
         for (int index = 0; index < size; index++) {
             coveredWatts += watts[index];
@@ -107,7 +122,7 @@ public final class RankHistogram {
      * columns}. Quantiles keep their resolution when all ranks converge, as fair rationing makes them.
      */
     void writeBands(long[] columns, long maxWatts) {
-        sortEntries();
+        sortEntries(maxWatts);
         long remainingWatts = Math.min(maxWatts, totalWatts);
         int index = 0;
         for (int band = Summary.BAND_COUNT - 1; band >= 0; band--) {

@@ -134,6 +134,16 @@ final class Book {
         workspace.prefetchedSum += boundary.prefetchSlot(slot) + ledger.prefetchSlot(slot);
     }
 
+    /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each home's list. */
+    void prefetchOrders() {
+        workspace.prefetchedSum += orders.prefetchAll() + history.prefetchAll() + demandCap.prefetchAll();
+    }
+
+    void prefetchOrdersAndSchedules() {
+        prefetchOrders();
+        workspace.prefetchedSum += orders.prefetchSchedules();
+    }
+
     void transfer(Codec codec) {
         devices.transfer(codec);
         orders.transfer(codec);
@@ -158,6 +168,7 @@ final class Book {
         Collections.addAll(
                 objects,
                 this,
+                feederId,
                 boundary,
                 boundary.getRows(),
                 boundary.getCapacity(),

@@ -46,10 +46,7 @@ public final class CommandPrefetcher {
             sum += objects[objects.length / 2] == objects[objects.length - 1] ? 1 : 0;
         }
         for (int index = 0; index < size; index++) {
-            for (Object object : feeders[index].hotObjects) {
-                // A type test is the cheapest read of an object's header.
-                sum += object instanceof String ? 1 : 0;
-            }
+            sum += feeders[index].prefetchHotObjects();
         }
         return sum;
     }
@@ -67,7 +64,10 @@ public final class CommandPrefetcher {
         }
         for (int index = 0; index < size; index++) {
             Book book = books[index];
-            sum += book.devices.prefetchRow(devices[index]) + book.shortages.prefetch() + book.rationing.prefetch();
+            sum += book.devices.prefetchRow(devices[index])
+                    + book.feederId.charAt(0)
+                    + book.shortages.prefetch()
+                    + book.rationing.prefetch();
         }
         return sum;
     }

@@ -138,6 +138,9 @@ final class CurveBuilder {
             book.workspace.topCosts[slot] =
                     book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentLadder.TOP_LEVEL);
         }
+        if (orders.getQueuedCount(direction) * 8 > orders.getRowCount()) {
+            book.prefetchOrdersAndSchedules();
+        }
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);

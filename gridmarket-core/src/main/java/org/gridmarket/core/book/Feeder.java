@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -56,6 +57,15 @@ public final class Feeder implements Allocator {
         hotObjects = objects.toArray();
     }
 
+    int prefetchHotObjects() {
+        int sum = 0;
+        for (Object object : hotObjects) {
+            // A type test is the cheapest read of an object's header.
+            sum += object instanceof Integer ? 1 : 0;
+        }
+        return sum;
+    }
+
     Book getBook() {
         return book;
     }
@@ -87,6 +97,22 @@ public final class Feeder implements Allocator {
     @Override
     public void invalidate(int row) {
         book.offers.refresh(Horizon.toSlot(row));
+        recordBoundaryChange(row);
+    }
+
+    /** Refreshes a slot once if both of its rows changed. */
+    @Override
+    public void invalidateAll(BitSet rows) {
+        book.workspace.prefetchedSum += prefetchHotObjects();
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            if (Horizon.toDirection(row) == Direction.IMPORT || !rows.get(Horizon.toOppositeRow(row))) {
+                book.offers.refresh(Horizon.toSlot(row));
+            }
+            recordBoundaryChange(row);
+        }
+    }
+
+    private void recordBoundaryChange(int row) {
         curtailer.checkRow(row);
 
         book.markRowChanged(row);
@@ -122,6 +148,9 @@ public final class Feeder implements Allocator {
     @Override
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
+        if (book.orders.getQueuedCount() > 0) {
+            book.prefetchOrdersAndSchedules();
+        }
         for (int order = 0; order < book.orders.getRowCount(); order++) {
             if (book.orders.isQueued(order)) {
                 closer.accrueDenial(order, endSecond);
@@ -149,6 +178,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void report() {
+        book.workspace.prefetchedSum += prefetchHotObjects();
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
         for (int row = book.recalledRows.nextSetBit(0); row >= 0; row = book.recalledRows.nextSetBit(row + 1)) {

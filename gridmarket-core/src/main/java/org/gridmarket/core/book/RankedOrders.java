@@ -14,6 +14,7 @@ final class RankedOrders {
 
     /** Replaces the contents with the rows of the book's order table that pass {@code filter}. */
     void select(Book book, IntPredicate filter) {
+        book.prefetchOrders();
         keys.clear();
         for (int order = 0; order < book.orders.getRowCount(); order++) {
             if (filter.test(order)) {

@@ -4,8 +4,8 @@ import org.gridmarket.core.time.ShardClock;
 
 /** The number of orders that one kind of scan may still read in this tick. It keeps ticks short in a herd. */
 final class ScanBudget {
-    /** In each second, a shard may read about half of a typical book. */
-    private static final int ORDERS_PER_MARKET_AND_TICK = 48;
+    /** In each second, a shard may read about a third of a typical book. */
+    private static final int ORDERS_PER_MARKET_AND_TICK = 32;
     /** A small shard gets the budget of this many markets. */
     private static final int MIN_MARKET_COUNT = 500;
 

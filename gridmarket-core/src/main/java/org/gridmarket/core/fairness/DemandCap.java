@@ -144,6 +144,10 @@ public final class DemandCap {
                 Integer.MAX_VALUE);
     }
 
+    public int prefetchAll() {
+        return homes.prefetchAll();
+    }
+
     public void transfer(Codec codec) {
         homes.transfer(codec);
         codec.transferInts(capsPermille, capsPermille.length);

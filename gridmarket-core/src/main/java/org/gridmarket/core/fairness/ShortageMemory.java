@@ -96,7 +96,7 @@ public final class ShortageMemory {
     }
 
     public int prefetch() {
-        return scarcityPercents[0] + scarcityPercents[scarcityPercents.length - 1];
+        return scarcityPercents[scarcityPercents.length - 1] + deniedPercents[deniedPercents.length - 1];
     }
 
     public void transfer(Codec codec) {

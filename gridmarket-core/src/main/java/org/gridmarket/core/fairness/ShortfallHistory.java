@@ -74,6 +74,10 @@ public final class ShortfallHistory {
         return homes.get(home, 0);
     }
 
+    public int prefetchAll() {
+        return homes.prefetchAll();
+    }
+
     public void transfer(Codec codec) {
         homes.transfer(codec);
         groupDemandWh = codec.transfer(groupDemandWh);

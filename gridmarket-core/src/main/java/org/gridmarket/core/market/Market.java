@@ -203,7 +203,7 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
-        boundary.receive(update, allocator::invalidate);
+        allocator.invalidateAll(boundary.receive(update));
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
         }

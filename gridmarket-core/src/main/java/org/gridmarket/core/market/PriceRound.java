@@ -50,7 +50,8 @@ final class PriceRound {
                 markets[count++] = market;
             }
         }
-        long start = Hashing.combine(0, context.clock.getMarketMillis()) >>> Integer.SIZE;
+        long start =
+                Hashing.combine(0, context.clock.getMarketMillis() + context.clock.getStalledMillis()) >>> Integer.SIZE;
         for (int index = 0; index < markets.length; index++) {
             Market market = parentsFirst[(int) ((start + index) % markets.length)];
             if (market.isFeeder()) {

@@ -346,6 +346,14 @@ public final class OrderTable {
         return ids.prefetchRow(order) + schedules.prefetchRow(order);
     }
 
+    public int prefetchAll() {
+        return orders.prefetchAll() + firstOrderByHome.prefetchAll();
+    }
+
+    public int prefetchSchedules() {
+        return schedules.prefetchAll();
+    }
+
     public void transfer(Codec codec) {
         orders.transfer(codec);
         ids.transfer(codec);

@@ -55,7 +55,7 @@ public final class ArrayColumn {
             int requiredLength = usedLength + length;
             // The arena is replaced only when it is nearly full or mostly empty, so that it rarely becomes garbage.
             if (arena.length < requiredLength + requiredLength / 8 || arena.length > requiredLength * 4) {
-                arena = Arrays.copyOf(arena, requiredLength + requiredLength / 4);
+                arena = Arrays.copyOf(arena, requiredLength + requiredLength * 2 / 5);
             }
         }
         usedLength += length;
@@ -85,6 +85,10 @@ public final class ArrayColumn {
     public int prefetchRow(int row) {
         int address = table.get(row, column);
         return arena[address] + arena[Math.min(address + PREFETCH_LENGTH, arena.length - 1)];
+    }
+
+    public int prefetchAll() {
+        return Table.prefetchRange(arena, usedLength);
     }
 
     /** Transfers the arena as it is, size included, so that a restored replica compacts at the same points. */

@@ -7,6 +7,8 @@ import java.util.Arrays;
  * a snapshot is one memory copy. A long takes two adjacent columns.
  */
 public final class Table {
+    private static final int INTS_PER_CACHE_LINE = 16;
+
     private final int columnCount;
     private int[] cells;
     private int rowCount;
@@ -58,7 +60,7 @@ public final class Table {
     /** Appends a row of zeros and returns its index. */
     public int appendRow() {
         if (rowCount * columnCount == cells.length) {
-            cells = Arrays.copyOf(cells, (rowCount + rowCount / 8 + 4) * columnCount);
+            cells = Arrays.copyOf(cells, (rowCount + rowCount / 5 + 4) * columnCount);
         }
         return rowCount++;
     }
@@ -93,6 +95,18 @@ public final class Table {
 
     public int prefetchRow(int row) {
         return get(row, 0) + get(row, columnCount - 1);
+    }
+
+    public int prefetchAll() {
+        return prefetchRange(cells, rowCount * columnCount);
+    }
+
+    static int prefetchRange(int[] values, int length) {
+        int sum = 0;
+        for (int index = 0; index < length; index += INTS_PER_CACHE_LINE) {
+            sum += values[index];
+        }
+        return sum;
     }
 
     public void transfer(Codec codec) {

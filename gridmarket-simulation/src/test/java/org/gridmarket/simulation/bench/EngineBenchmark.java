@@ -1,5 +1,10 @@
 package org.gridmarket.simulation.bench;
 
+import org.gridmarket.scenario.TimedOperation;
+import java.util.Arrays;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.market.Operation;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,7 +18,7 @@ import org.gridmarket.core.order.DeviceEvent;
 /** Measures the thread CPU time of one {@link MarketShard} on the benchmark's workload, with no log or network. */
 public final class EngineBenchmark implements ShardOutput {
     private static final int ENTRY_MILLIS = 10;
-    private static final int FILL_SECONDS = 10;
+    private static final int FILL_SECONDS = 10; private static final int REPRICING_COUNT = 20;
 
     private final MarketShard shard = new MarketShard(this);
     private long elapsedMillis;
@@ -22,7 +27,7 @@ public final class EngineBenchmark implements ShardOutput {
 
     private EngineBenchmark() {}
 
-    /** Takes the device count, the seed, and any number of phases as {@code COMMANDS_PER_SECOND:SECONDS}. */
+    /** Takes the device count, the seed, and any number of phases as {@code COMMANDS_PER_SECOND:SECONDS} or {@code reprice}. */
     public static void main(String[] arguments) {
         BenchScenario scenario = new BenchScenario(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]));
         new EngineBenchmark().run(scenario, List.of(arguments).subList(2, arguments.length));
@@ -41,7 +46,8 @@ public final class EngineBenchmark implements ShardOutput {
         runPhase(scenario.getDeviceCount() / FILL_SECONDS, FILL_SECONDS, mix::placeMainOrder);
         System.out.println((measureHeapBytes() - emptyHeapBytes) / scenario.getDeviceCount() + " bytes per device");
         for (String phase : phases) {
-            String[] fields = phase.split(":", -1);
+            if (phase.equals("reprice")) { runRepricing(scenario); continue; }
+String[] fields = phase.split(":", -1);
 
             runPhase(Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), mix::drawCommand);
         }
@@ -85,6 +91,25 @@ public final class EngineBenchmark implements ShardOutput {
                 eventCount / seconds,
                 netImportWh / 1000);
     }
+
+/** Times the ticks that carry a new price for every open slot to every market. */
+private void runRepricing(BenchScenario scenario) {
+ long[] tickMillis = new long[REPRICING_COUNT];
+ for (int round = 0; round < REPRICING_COUNT; round++) {
+  for (TimedOperation entry : scenario.getTimedOperations()) { shard.apply(raisePrices((Operation.PublishSupply) entry.operation(), round + 1)); }
+  long startNanos = getCpuNanos();
+  shard.advanceClock(1, BenchScenario.START_MILLIS + elapsedMillis, elapsedMillis);
+  shard.tick();
+  tickMillis[round] = (getCpuNanos() - startNanos) / 1_000_000;
+  elapsedMillis += MarketShard.TICK_MILLIS;
+ }
+ List<String> marketIds = shard.getQueries().listMarketIds();
+ System.out.printf("repricing %d slots of %d markets: %s ms%n", shard.getQueries().findQuote(marketIds.get(0)).slots().size(), marketIds.size(), Arrays.toString(tickMillis));
+}
+
+private static Operation raisePrices(Operation.PublishSupply supply, int increase) {
+ return new Operation.PublishSupply(supply.marketId(), supply.slots().stream().map(slot -> new SlotSupply(slot.startMillis(), slot.tranches().stream().map(tranche -> new Tranche(tranche.price() + increase, tranche.quantityWatts())).toList())).toList());
+}
 
     /** A decoded command is in the cache, and the generator's own device id is not. */
     private static Command copyCommand(Command command) {
