@@ -23,9 +23,15 @@ final class PriceRound {
         context.workspace.startTick(parentsFirst.length, context.clock.getMarketMillisSinceLastTick());
         context.clock.issueQuoteVersion();
         long nowMillis = context.clock.getMarketMillis();
+        int reviewCount = 0;
         for (int index = 0; index < parentsFirst.length; index++) {
-            if (computeReviewMillis(parentsFirst, index) <= nowMillis) {
+            // The delay is in market time, which may stand still, so each tick also takes its share of the due reviews.
+            long dueMillis = reviewCount < REVIEWS_PER_TICK
+                    ? parentsFirst[index].getNextReviewMillis()
+                    : computeReviewMillis(parentsFirst, index);
+            if (dueMillis <= nowMillis) {
                 parentsFirst[index].review();
+                reviewCount++;
             }
         }
         Market[] markets = rotateFeeders(parentsFirst);
