@@ -1,6 +1,5 @@
 package org.gridmarket.core.clearing;
 
-import java.util.Arrays;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Signal;
@@ -53,6 +52,11 @@ final class DeadlockDetector {
     }
 
     boolean hasWaitingCurtailment(int row) {
-        return Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row));
+        for (Child child : children) {
+            if (child.hasWaitingCurtailment(row)) {
+                return true;
+            }
+        }
+        return false;
     }
 }
