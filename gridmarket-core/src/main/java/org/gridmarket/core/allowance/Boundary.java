@@ -63,6 +63,7 @@ public final class Boundary {
 
     public void setRecoveryPhase(RecoveryPhase recoveryPhase) {
         this.recoveryPhase = recoveryPhase;
+        copyAllFromLink();
     }
 
     public boolean isOpen(int row) {
@@ -109,10 +110,7 @@ public final class Boundary {
 
     /** Returns the exposure up to which the market may sell or grant. */
     public long getTradingLimit(int row) {
-        if (recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row)) {
-            return -Limits.MAX_FLEXIBLE_WATTS;
-        }
-        return Math.min(getAllowance(row), getBudget(row));
+        return Math.min(rows.get(row, Row.GRANTED_LIMIT), rows.get(row, Row.CAPACITY));
     }
 
     /** Returns the exposure that is safe. Only a curtailment in the other direction may use it above the trading limit. */
@@ -210,10 +208,16 @@ public final class Boundary {
             copyFromLink(row);
         }
         // Recovery changes totals without a row.
-        for (int row = 0; recoveryPhase != RecoveryPhase.NONE && row < rows.getRowCount(); row++) {
-            copyFromLink(row);
+        if (recoveryPhase != RecoveryPhase.NONE) {
+            copyAllFromLink();
         }
         return changedRows;
+    }
+
+    private void copyAllFromLink() {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            copyFromLink(row);
+        }
     }
 
     private void copyFromLink(int row) {
@@ -224,6 +228,13 @@ public final class Boundary {
         rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
         rows.set(row, Row.ENERGY_PRICE, link.getIncoming(row, Signal.ENERGY_PRICE));
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
+        boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row);
+        rows.set(
+                row,
+                Row.GRANTED_LIMIT,
+                suspended
+                        ? -Limits.MAX_FLEXIBLE_WATTS
+                        : (int) IntegerMath.clamp(getAllowance(row), Integer.MIN_VALUE, getTarget(row)));
     }
 
     public void closeSlot() {

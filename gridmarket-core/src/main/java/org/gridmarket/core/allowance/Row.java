@@ -10,9 +10,11 @@ public final class Row {
     static final int TARGET = ALLOWANCE + 2;
     static final int ENERGY_PRICE = TARGET + 1;
     static final int TERMS = ENERGY_PRICE + 1;
+    /** The trading limit before the capacity caps it. A trade reads it a dozen times. */
+    static final int GRANTED_LIMIT = TERMS + 1;
 
     // Capacity.
-    static final int CAPACITY = TERMS + 1;
+    static final int CAPACITY = GRANTED_LIMIT + 1;
 
     // MarketMaker.
     /** The net energy in the row's direction; the two rows of a slot hold opposite values. */

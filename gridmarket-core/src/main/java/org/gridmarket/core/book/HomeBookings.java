@@ -11,6 +11,7 @@ final class HomeBookings {
     private final int[] otherWatts = new int[Horizon.MAX_SLOT_COUNT];
     private final int[] costFloors = new int[Horizon.MAX_SLOT_COUNT];
     private boolean hasOtherOrders;
+    private boolean hasCostFloors;
     private int usableWatts;
     private int ratingWatts;
     private int waitingOrderCount;
@@ -19,6 +20,7 @@ final class HomeBookings {
         OrderTable orders = book.orders;
         usableWatts = orders.getUsableWatts(order);
         hasOtherOrders = false;
+        hasCostFloors = false;
         waitingOrderCount = 1;
         for (int other = orders.getFirstOfHome(orders.getHome(order));
                 other != OrderTable.NONE;
@@ -42,7 +44,6 @@ final class HomeBookings {
             hasOtherOrders = true;
             ratingWatts = book.devices.getRatingWatts(book.orders.getDevice(order), book.orders.getDirection(order));
             Arrays.fill(otherWatts, 0, book.horizon.getSlotCount(), 0);
-            Arrays.fill(costFloors, 0, book.horizon.getSlotCount(), Integer.MIN_VALUE);
         }
         book.orders.loadSchedule(other, schedule);
         schedule.dropBefore(book.horizon.getStartSecond(0));
@@ -60,6 +61,10 @@ final class HomeBookings {
     }
 
     private void addOppositeFills(Horizon horizon) {
+        if (!hasCostFloors) {
+            hasCostFloors = true;
+            Arrays.fill(costFloors, 0, horizon.getSlotCount(), Integer.MIN_VALUE);
+        }
         for (int fill = 0; fill < schedule.size(); fill++) {
             if (schedule.getEnergyWh(fill) > 0) {
                 int slot = horizon.getSlot(schedule.getStart(fill));
@@ -76,7 +81,7 @@ final class HomeBookings {
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */
     int getCostFloor(int slot) {
-        return hasOtherOrders ? costFloors[slot] : Integer.MIN_VALUE;
+        return hasCostFloors ? costFloors[slot] : Integer.MIN_VALUE;
     }
 
     /** Returns how many orders, this one included, wait for the device's rating in the current slot. */

@@ -96,7 +96,9 @@ public final class Horizon {
 
     /** Returns the slot that contains {@code second}, which may lie outside the window. */
     public int getSlot(long second) {
-        return (int) Math.floorDiv(second - startSecond, slotSeconds);
+        long offsetSeconds = second - startSecond;
+        // Most calls ask for the present, and need no division.
+        return offsetSeconds >= 0 && offsetSeconds < slotSeconds ? 0 : (int) Math.floorDiv(offsetSeconds, slotSeconds);
     }
 
     /** Returns how many slots of the window start before {@code second}. */
