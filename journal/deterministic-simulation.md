@@ -64,8 +64,7 @@ The fixes for bugs 15 and 16 left 3 of the 25 seeds failing, and that for bug 17
 from 18 to 3, but idle headroom rose from 7 to 15. The rank rules and the clearing schedule changed in between too, and
 the cause of the rise is unknown.
 
-The last run's seeds are open and not diagnosed: idle headroom in 104948, 108610, 112432, 114001 and 135519, an obligation
-that stays in 132664, and a pending change in 132854.
+[Their causes](#closing-the-last-stalls) are below.
 
 ### Bugs found
 
@@ -90,16 +89,56 @@ that stays in 132664, and a pending change in 132854.
 | 17 | An order that filled in another slot stayed in the gate's curve, and held headroom | 2 of 100,000 seeds |
 | 18 | With only a slot's import row open, a sell crossed below its limit price. This was a wrong answer, not a stall | 1 of 100,000 seeds |
 
-### Two limitations that remain
+### Closing the last stalls
 
-A seed that still shows one of these after the full 60 s is counted, not failed (`simulation/KnownLimitation`). The test
-fails if either reaches 3% of seeds. Of the 100,000, 106 ended in the first and 833 in the second.
+Two states were at first counted and not failed: a curtailment deadlock (0.1% of seeds) and a fill across a window's edge
+(0.9%). Without that exemption, and with the second fixed, 61 of 40,000 seeds failed. The deadlock had looked like one
+impossibility, but only 1 of the 61 had no safe step.
 
-- **Curtailment deadlock.** Children net against each other below a node with under 500 W of headroom in both directions
-  together. Cutting either side first would break a limit, and two markets cannot commit atomically. The change stays
-  pending, with its excess shown, until the slot ends.
-- **A fill across a window's edge.** An amendment moves the window into a fill that others rely on. The fill stays firm,
-  and since one order's fills never overlap, the order takes no more power in that slot.
+| # | Bug | Fix |
+|---|---|---|
+| 19 | An order took no power in a slot where a fill across its new window's edge waited for release | Part-slot fills may lie on top of that fill |
+| 20 | The scan interval of a long queue ran on market time, which can stand still.  It caused most of the idle headroom | Either clock ends it |
+| 21 | Staggered reviews had the same fault | Each tick takes a share of the due reviews |
+| 22 | A grant withheld from a stale child was never made if a handoff made the link local | The parent remembers it |
+| 23 | A new child got no terms in a row where it reported only zeros, so the slot never opened there | Clear all rows |
+| 24 | An order took power in a gap between its fills without requesting it, and so consumed another's grants, 13 W at a time | Request it |
+| 25 | 1 W that gave no whole Wh gave one two seconds later, with no wake-up | Retry when a request fits the headroom |
+| 26 | Part-slot fills held all the headroom that two opposite curtailments needed, or moved an excess from one direction to the other | `DeadlockDetector`: recall and curtail them |
+| 27 | A parent assigned a cut to the child that was waiting for it, or took from a sibling what a child already waited to cut | Plan around both |
+| 28 | A pending change removed the headroom that its own curtailment needed. A forecast does so easily, since both values bind | Retain up to 1 kW of the old capacity |
+| 29 | Curtailment and refill alternated without end, because a late floor lifted a mandatory target or a plan counted on a grant not yet held | Keep the target until releases fit; plan with the allowance |
+
+The first fix for bug 28 **overloaded a node** in 5 of 20,000 seeds: the excess check ran only after a capacity had fallen, so
+a grant of retained capacity went unnoticed and the change became effective. The simulation found it before it was committed.
+
+One seed in 16 now adds idle markets, so that reviews are staggered, and one in 16 adds a long queue.
+
+### What no engine can do
+
+Let a node have a capacity of zero both ways, with 10 kW bought on one child and 10 kW sold on another. If the seller is then
+derated, either cut overloads the node, and two shards cannot commit at one instant. With headroom *h* in both directions
+together, no turn exceeds *h*, and a turn took 1.75 s. A fixed 60 s therefore contradicts the limits when *h* is small.
+
+| Option | Verdict |
+|---|---|
+| Commit both cuts in the parent's log | A partitioned child's devices keep their schedule, so the overload is real |
+| Keep a reserve of allowance under every obligation | It idles while orders wait, which another invariant forbids |
+| Unwind all netting before a limit near zero takes effect | It curtails fills that fit, and a sibling's cancel can still remove the headroom afterwards |
+| Derive the timeout from *h* | Chosen |
+
+From 500 W up, the timeout is still 60 s. Below that it is 2 s for each step of the largest limit, 30 kW, and a seed that
+misses it fails. Only at exactly 0 W is a pending change accepted. For curtailment, *h* comes from the checker's own model of
+the effective limits, with all other flow removed.
+
+Failing seeds corrected this check five times:
+
+- The first timeout, 60 s × 500 W ÷ *h*, covered only 17 kW.
+- Slow turns at one node briefly idle headroom elsewhere, so *h* is taken over the whole slot.
+- The last turn needs time to reach the root, and gets 10 s.
+- Trades also go in turns when the buyer's feeder is a net exporter.
+- An ancestor can reserve a forecast that a later change keeps pending at its feeder. For such a node the check takes the
+  market's own capacity.
 
 ## Exhaustive exploration
 
@@ -131,25 +170,6 @@ seeded simulation. The test suite stops each search after 8,000 states.
 | A parent that trusts curves | `ESCROW` | 14 |
 | Fairness history dropped from snapshots | `REPLICAS_AGREE` | 13 |
 | A feeder's first posting to the supplier is 10⁻⁸ pounds too high | `AUDIT` | 20 |
-
-## Stale summaries and herding
-
-`StaleSummariesTest`: a slot's price rises eightfold. Within 4 s, 2,000 feeders request 28 MW in the next slot behind
-20 substations of 500 kW, and their summaries arrive 2 s late.
-
-| Parent | Peak overload |
-|---|---|
-| Escrow | 0 W, with all 10 MW sold |
-| Trusts curves | 6,711,828 W |
-
-`HerdingTest`: 100 remote feeders. The bound is one message per link and tick, so 404 per second into the substation and
-4 into the supply point. Each cell is the higher of two seconds.
-
-| Commands per second | Messages into the substation | Into the supply point |
-|---|---|---|
-| 40 | 285 | 4 |
-| 400 | 378 | 4 |
-| 4,000 | 371 | 4 |
 
 ## Reference implementations
 

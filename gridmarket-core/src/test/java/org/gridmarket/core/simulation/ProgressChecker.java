@@ -164,7 +164,7 @@ final class ProgressChecker {
     /** Returns the smallest turn of trades that idles usable headroom. Trades also wait for the slot's curtailments, which reserve headroom. */
     private long computeTradeStepWatts(int slot) {
         return grid.listMarketIds().stream()
-                .filter(id -> hasNettedChildren(id, slot))
+                .filter(id -> grid.getMarket(id).childIds().size() > 1)
                 .mapToLong(id -> Direction.BOTH.stream()
                         .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(id, slot, direction)))
                         .sum())
