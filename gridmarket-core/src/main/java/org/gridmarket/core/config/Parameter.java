@@ -34,7 +34,7 @@ public enum Parameter {
     /** 1 gives no rank to a home's demand far above that of its feeder's other homes; 0 counts all feasible demand. */
     CAP_DEMAND(1, 0, 1),
     /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
-    ADVANCE_SHARE_GAIN(5, 0, 1000),
+    ADVANCE_SHARE_GAIN(12, 0, 1000),
     /** A gold or silver order may always book this share ahead, less twice its level's mean shortfall. */
     MIN_ADVANCE_PERMILLE(500, 0, 1000),
     /** The typical daily demand, as a share of a day's headroom, above which a new market expects a shortage. */
