@@ -1,29 +1,26 @@
 package org.gridmarket.simulation.bench;
 
-import org.gridmarket.scenario.TimedOperation;
-import java.util.Arrays;
-import org.gridmarket.core.pricing.Tranche;
-import org.gridmarket.core.pricing.SlotSupply;
-import org.gridmarket.core.market.Operation;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.gridmarket.core.market.MarketMessage;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.core.market.ShardOutput;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Command;
-import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.scenario.TimedOperation;
 
 /** Measures the thread CPU time of one {@link MarketShard} on the benchmark's workload, with no log or network. */
-public final class EngineBenchmark implements ShardOutput {
+public final class EngineBenchmark {
     private static final int ENTRY_MILLIS = 10;
-    private static final int FILL_SECONDS = 10; private static final int REPRICING_COUNT = 20;
+    private static final int FILL_SECONDS = 10;
+    private static final int REPRICING_COUNT = 20;
 
-    private final MarketShard shard = new MarketShard(this);
+    private final CountingOutput output = new CountingOutput();
+    private final MarketShard shard = new MarketShard(output);
     private long elapsedMillis;
-    private long netImportWh;
-    private long eventCount;
 
     private EngineBenchmark() {}
 
@@ -46,8 +43,11 @@ public final class EngineBenchmark implements ShardOutput {
         runPhase(scenario.getDeviceCount() / FILL_SECONDS, FILL_SECONDS, mix::placeMainOrder);
         System.out.println((measureHeapBytes() - emptyHeapBytes) / scenario.getDeviceCount() + " bytes per device");
         for (String phase : phases) {
-            if (phase.equals("reprice")) { runRepricing(scenario); continue; }
-String[] fields = phase.split(":", -1);
+            if (phase.equals("reprice")) {
+                runRepricing(scenario);
+                continue;
+            }
+            String[] fields = phase.split(":", -1);
 
             runPhase(Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), mix::drawCommand);
         }
@@ -57,7 +57,7 @@ String[] fields = phase.split(":", -1);
         long tickNanos = 0;
         long maxTickNanos = 0;
         long commandNanos = 0;
-        eventCount = 0;
+        output.eventCount = 0;
 
         for (int entry = 0; entry < seconds * 1000 / ENTRY_MILLIS; entry++) {
             List<Command> commands = Stream.generate(source)
@@ -88,28 +88,43 @@ String[] fields = phase.split(":", -1);
                 commandsPerSecond == 0 ? 0 : commandNanos / 1e3 / commandsPerSecond / seconds,
                 tickNanos / 1e7 / seconds,
                 maxTickNanos / 1e6,
-                eventCount / seconds,
-                netImportWh / 1000);
+                output.eventCount / seconds,
+                output.netImportWh / 1000);
     }
 
-/** Times the ticks that carry a new price for every open slot to every market. */
-private void runRepricing(BenchScenario scenario) {
- long[] tickMillis = new long[REPRICING_COUNT];
- for (int round = 0; round < REPRICING_COUNT; round++) {
-  for (TimedOperation entry : scenario.getTimedOperations()) { shard.apply(raisePrices((Operation.PublishSupply) entry.operation(), round + 1)); }
-  long startNanos = getCpuNanos();
-  shard.advanceClock(1, BenchScenario.START_MILLIS + elapsedMillis, elapsedMillis);
-  shard.tick();
-  tickMillis[round] = (getCpuNanos() - startNanos) / 1_000_000;
-  elapsedMillis += MarketShard.TICK_MILLIS;
- }
- List<String> marketIds = shard.getQueries().listMarketIds();
- System.out.printf("repricing %d slots of %d markets: %s ms%n", shard.getQueries().findQuote(marketIds.get(0)).slots().size(), marketIds.size(), Arrays.toString(tickMillis));
-}
+    /** Times the ticks that carry a new price for every open slot to every market. */
+    private void runRepricing(BenchScenario scenario) {
+        long[] tickMillis = new long[REPRICING_COUNT];
+        for (int round = 0; round < REPRICING_COUNT; round++) {
+            for (TimedOperation entry : scenario.getTimedOperations()) {
+                shard.apply(raisePrices((Operation.PublishSupply) entry.operation(), round + 1));
+            }
+            long startNanos = getCpuNanos();
+            shard.advanceClock(1, BenchScenario.START_MILLIS + elapsedMillis, elapsedMillis);
+            shard.tick();
+            tickMillis[round] = (getCpuNanos() - startNanos) / 1_000_000;
+            elapsedMillis += MarketShard.TICK_MILLIS;
+        }
+        List<String> marketIds = shard.getQueries().listMarketIds();
+        System.out.printf(
+                "repricing %d slots of %d markets: %s ms%n",
+                shard.getQueries().findQuote(marketIds.get(0)).slots().size(),
+                marketIds.size(),
+                Arrays.toString(tickMillis));
+    }
 
-private static Operation raisePrices(Operation.PublishSupply supply, int increase) {
- return new Operation.PublishSupply(supply.marketId(), supply.slots().stream().map(slot -> new SlotSupply(slot.startMillis(), slot.tranches().stream().map(tranche -> new Tranche(tranche.price() + increase, tranche.quantityWatts())).toList())).toList());
-}
+    private static Operation raisePrices(Operation.PublishSupply supply, int increase) {
+        return new Operation.PublishSupply(
+                supply.marketId(),
+                supply.slots().stream()
+                        .map(slot -> new SlotSupply(
+                                slot.startMillis(),
+                                slot.tranches().stream()
+                                        .map(tranche ->
+                                                new Tranche(tranche.price() + increase, tranche.quantityWatts()))
+                                        .toList()))
+                        .toList());
+    }
 
     /** A decoded command is in the cache, and the generator's own device id is not. */
     private static Command copyCommand(Command command) {
@@ -126,23 +141,8 @@ private static Operation raisePrices(Operation.PublishSupply supply, int increas
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    private static long measureHeapBytes() {
+    static long measureHeapBytes() {
         System.gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    }
-
-    @Override
-    public long onEvent(DeviceEvent event) {
-        eventCount++;
-
-        for (int index = 0; index < event.getChangeCount(); index++) {
-            netImportWh += event.getChangeEnergyWh(index);
-        }
-        return event.getSequence();
-    }
-
-    @Override
-    public void onMessage(MarketMessage message) {
-        throw new IllegalStateException("market '" + message.recipientId() + "' is not on the benchmark's shard");
     }
 }

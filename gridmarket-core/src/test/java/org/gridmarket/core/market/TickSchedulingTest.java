@@ -1,0 +1,90 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.ServiceLevel;
+import org.junit.jupiter.api.Test;
+
+class TickSchedulingTest {
+    private static final List<String> FEEDER_IDS =
+            IntStream.range(0, 40).mapToObj(index -> "feeder-" + index).toList();
+
+    private static GridBuilder describeFeeders(long limitWatts, int deviceCount) {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, limitWatts * FEEDER_IDS.size());
+        for (String feederId : FEEDER_IDS) {
+            builder.addNode(feederId, "gsp", limitWatts)
+                    .addDevices(
+                            feederId,
+                            IntStream.range(0, deviceCount)
+                                    .mapToObj(index -> feederId + "-" + index)
+                                    .toArray(String[]::new));
+        }
+        return builder;
+    }
+
+    private static long countFeedersWithFlow(TestGrid grid, long watts) {
+        return FEEDER_IDS.stream()
+                .filter(feederId -> grid.getFlowWatts(feederId, 1) == watts)
+                .count();
+    }
+
+    @Test
+    void gateOpensOverSeveralTicksAtEveryFeeder() {
+        TestGrid grid = describeFeeders(6000, 1)
+                .set(Parameter.BRONZE_OPEN_PERMILLE, 500)
+                .build();
+        grid.listDeviceIds().forEach(deviceId -> grid.place(deviceId, buy(5000).withLevel(ServiceLevel.BRONZE)));
+        grid.advanceTo(TestGrid.toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS - 1);
+        assertThat(countFeedersWithFlow(grid, 6000)).isZero();
+
+        runTickWithRunningClock(grid);
+        assertThat(countFeedersWithFlow(grid, 6000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
+
+        runTickWithRunningClock(grid);
+        runTickWithRunningClock(grid);
+        assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    private static void runTickWithRunningClock(TestGrid grid) {
+        grid.advanceClocks(MarketShard.TICK_MILLIS, MarketShard.TICK_MILLIS);
+        grid.applyInput(grid.getShard("gsp"), MarketShard::tick);
+    }
+
+    @Test
+    void queuesBeyondTheScanBudgetAreServedOnLaterTicks() {
+        TestGrid grid = describeFeeders(1_000_000, 500).build();
+        grid.setChecksEnabled(false);
+        grid.listDeviceIds().forEach(deviceId -> grid.place(deviceId, buy(100).withLimitPrice(0)));
+        grid.runTicks(200);
+
+        grid.setPrice("gsp", 1, 0);
+        grid.runTicks(1);
+        assertThat(countFeedersWithFlow(grid, 100_000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
+
+        grid.runTicks(3);
+        assertThat(countFeedersWithFlow(grid, 100_000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    @Test
+    void prefetchChangesNoState() {
+        TestGrid grid = GridBuilder.describeFeeder(6000).build();
+        grid.place("a", buy(5000));
+        MarketShard shard = grid.getShard("feeder").getEngine();
+        var snapshot = Snapshots.takeSnapshot(shard);
+
+        shard.prefetch(List.of("a", "b", "a", "unknown").stream()
+                .map(deviceId -> new Command(deviceId, 2, Action.CANCEL, TestGrid.ORDER_ID, null, Command.NO_QUOTE))
+                .toList());
+
+        assertThat(Snapshots.takeSnapshot(shard)).isEqualTo(snapshot);
+    }
+}
