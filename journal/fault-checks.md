@@ -56,7 +56,17 @@ a wrong answer, but these three runs did not reach the replay and the audit.
 
 With both fixes, seeds 106 to 108 each ran 18 faults of `backup_without_leader`, `all_disks_full` and `torn_log`. Two passed.
 In seed 107 repeated restarts used up the backup's three attempts; with a five minute limit instead, that seed passes.
-Neither fix has a deterministic test. The library's timer threads also call `getLastLogId`, and nothing interrupts those.
+
+The test for the first defect corrected its diagnosis. After a failed append the library's disk thread has a null last id,
+throws on the query, and never answers it. An election timer asks the same question, and two lost timer threads would have
+ended all campaigns on the node. Each timer now has a thread that its group interrupts when it stops.
+
+| Test | Without the fix |
+|---|---|
+| `FailedWriteElectionTest`, handler not interrupted | `stop` hangs until the 90 s timeout |
+| The same, timer not interrupted | A thread still waits after 60 s |
+| `MaintenanceTest`, lost export reported as an error | The backup fails at the client's timeout |
+| `RestoredHeadroomTest`, with no reconciliation of allowances | Two feeders keep 7 kW each under a 10 kW limit, after a restore and after a forced recovery |
 
 The test suite found two more: the bundle's `-Xms` exceeded the `-Xmx` of `demo` and `fault-check`, so no node started; and
 `bench` waited five minutes for a dead node on a loaded cluster.
@@ -70,6 +80,25 @@ optimizing compiler. With two forks, and with the core's tests, it took 515 and 
 not written it reviewed the change, and found it as strict. The assertion, seeds, workload and timeouts are the same. The lock
 excludes only the state between `clear()` and the end of one restore; a restore that lost values would still fail, because the
 copy is not retried. The product has no such race: `ShardState` is closed before a restore and replaced whole.
+
+## Review of later test changes
+
+The reviewer was a model that had written none of them.
+
+| Change | Finding |
+|---|---|
+| `ShardServicesTest` waits for any later quote update and any heartbeat | **Weaker**: nothing bounded the ticks between updates. The time-based interval that it allowed for had already been reverted. The original assertions are back |
+| `RecoveryTest` waits for the scrubber to quarantine an archive file | As strict. Both assertions remain, and the values are now checked after the repair |
+| `ShardCluster` passes a read barrier before a snapshot | Stricter: each snapshot covers every acknowledged entry |
+| `TestClient` waits for the first quotes | Setup only. It fails if none comes |
+| `AuditTest` waits for both shards' history | Stricter |
+| `TestGrid` imports one replica's encoding | Right. It had imported the market twice |
+| The planted money error strikes an account's first posting | Still one unit, and now always injected |
+| `BenchChecksTest` matches a reworded message | The same check |
+
+`RejoinTest` failed once after a leader's step-down had moved to two election timeouts. It took the cut-off node, still leading
+its old term, for a newly elected leader. With that node made the leader first, both cases failed. The test now requires that
+no other term has a leader, that the node's term is unchanged, and that it steps down.
 
 ## Review of the planted bugs' expectations
 
@@ -97,7 +126,16 @@ read and once as a reissued version.
 - That a lower limit would make the supply point bind in the final schedule. On a simulated clock it peaks between 85% and 95%, while substations
   reach 94% to 100% and feeders 100%.
 
-## Open
+## Seeds 201 to 208
 
-A leader that hears nothing, or resumes just before the election, sends heartbeats until it steps down. Its followers then wait
-a further timeout, so these faults take up to 2.9 s. A step-down notice to the followers would save about 1 s.
+[Failover time](failover-time.md) has the causes of the long waits in these runs.
+
+| Seed | Build | Nodes | Options | Faults | Result |
+|---|---|---|---|---|---|
+| 201 | `f6009f8` | 7 | `--tls` | 70 | Passed |
+| 202 | `f6009f8` | 7 | `--moves` | 70 | Passed |
+| 203 | Between the fixes | 3 | Five kinds of leader fault | 50 | Passed |
+| 204 | Twice between the fixes, then `9f259f8` | 3 | `--moves`, seven kinds | 3 × 49 | Passed |
+| 205 | Between the fixes | 3 | `--moves`, `stalled_disk` | 12 | Passed |
+| 206 | `9f259f8` | 7 | `--tls` | 60 | Passed |
+| 207 | The same, with the snapshot trigger in CPU time | 7 | `--moves` | 58 | Passed |
