@@ -55,7 +55,7 @@ public final class MemoryBenchmark {
         Map<String, Long> sequences = new HashMap<>();
         shard.advanceClock(1, scenario.getStartMillis(), 0);
         scenario.forEachSetupOperation(shard::apply);
-        try (Cursor<TimelineEntry> timeline = scenario.openTimeline(System.err::println)) {
+        try (Cursor<TimelineEntry> timeline = scenario.openTimeline(refusal -> {})) {
             for (TimelineEntry entry = timeline.readNext();
                     entry != null && entry.timeMillis() < endMillis;
                     entry = timeline.readNext()) {
