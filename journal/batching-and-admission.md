@@ -9,6 +9,7 @@ wait for a batch.
 ## Choice
 
 - The interval between entries is `20 ms × rate / (rate + 150/s)`. The constant was first 3,000/s, as in the model runs below.
+  The 20 ms later became [20 to 40 ms](order-path.md#entries).
 - Entries are sized by measured apply time, not by count: 40 ms each and 120 ms in flight. A fixed count would be wrong
   for either cold or compiled code.
 - Each token has a queue, served by start-time fair queueing. A queue per stream would let a client raise its share by

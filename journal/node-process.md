@@ -42,7 +42,8 @@ about 400 MB live, which is over the latency target.
 
 On one-core machines, growing the heap to a million devices took seven full collections of 66 to 208 ms. With an initial heap
 of 1,536 MiB, 11 of 12 nodes had none in their first 13 minutes, and the other had one of 396 ms. Young pauses were 13 to 36 ms.
-Transparent huge pages made young pauses of up to 726 ms while the heap was first touched, so they are off.
+Transparent huge pages made young pauses of up to 726 ms while the heap was first touched. They are now on for a dedicated machine, whose heap is
+[touched at the start](order-path.md).
 
 ## The compiler
 

@@ -1,0 +1,138 @@
+# The order path outside the markets
+
+## Problem
+
+At 150,000 commands/s, a one-core node has 6.6 µs per command, and about 2 µs of it for everything but the markets. On
+one-core virtual machines at 10,000/s, that part took about a third of the core.
+
+These machines differ greatly. Three nodes of one cell, with the same work, were 16%, 67% and 77% busy. Settings were therefore
+compared on one machine: either side by side on pinned cores, or by switching the setting every 6 s within one run.
+
+## Where the time goes
+
+A middling machine with a million devices at 10,000/s, after the changes below, in percent of its core:
+
+| Part | Share | Depends on |
+|---|---|---|
+| The network tunnel | 9 to 12 | Packets: 400 a second each way |
+| The event loop, with gRPC and TLS | 10 | Messages. BoringSSL is in use, and is 1 of these 10 |
+| Log writes and fsyncs, with the kernel's workers | 9 | Entries |
+| Raft's other threads and the sequencer | 5 | Entries |
+| Responses and quotes | 2 | Mostly entries |
+| Decoding commands, encoding events, history | 1.5 | Commands |
+
+Over half of the JVM's time outside the markets is in the kernel, mostly in thread switches and device notifications. Halving the
+entries saved about 10 points, so an entry costs about 1.3 ms on each replica. The budget of 2 µs is not met. A saturated cell
+decides 55,000 to 75,000 commands/s. The markets then take 53% of a core, the other work per command 10%, and entries, snapshots, the
+compiler and the kernel about 30%: in all, about 6 µs per command outside the markets.
+
+## Each change alone
+
+`bench --tls --devices 500000 --rate 40000`, 15 s after 20 s of warm-up, seeds 921 to 923, commit `fa76bc7`. Four clusters ran at once on
+pinned cores of an otherwise idle 32-core AMD EPYC, the upper four rows alternating with the lower four. The host was busier
+during the lower rows' first and third runs. Every result had 50% firm energy and no violation.
+
+| Setting | p50, ms | p99, ms | CPU of three nodes per command, µs |
+|---|---|---|---|
+| All changes | 18, 18, 18 | 41, 40, 40 | 44, 43, 41 |
+| Without priorities | 19, 19, 20 | 44, 52, 53 | 43, 43, 43 |
+| Without huge pages | 18, 19, 18 | 63, 40, 42 | 45, 45, 43 |
+| With a 96 MiB young generation, not 512 | 18, 18, 18 | 38, 40, 46 | 42, 45, 45 |
+| With a fixed 20 ms between entries (`4a7157e` reverted) | 24, 22, 26 | 60, 43, 250 | 52, 42, 61 |
+| That, with the earlier JVM options | 27, 25, 38 | 95, 57, 164 | 51, 46, 66 |
+| The fixed interval with the JVM's default inlining | 28, 22, timed out | 188, 40, timed out | 74, 64 |
+| The fixed interval with `UseAVX=2` | 24, 23, 26 | 83, 46, 91 | 51, 44, 60 |
+
+Entry timing gains about 4 ms of median, and priorities 3 to 13 ms of p99. Huge pages were expected to halve a command's cost, as they did
+before the markets prefetched their state. Here they save 1 to 4% of the CPU, which is within the spread of the runs. The larger young generation shows no gain in runs this short.
+
+One load generator on eight cores offered and checked 219,000 commands/s against 24 local nodes with a million devices, in one run of 10 s.
+It used 2.7 cores, sent at most 9 ms late, and saw a p99 of 37 ms.
+
+## Twelve machines
+
+4 million devices at 40,000/s, with the data on the plain virtual disk, one run each. Neither crosses a gate or a slot boundary. Both had 50.7% firm
+energy and no violation. The second has cheaper ticks, and its machines may have been quieter.
+
+| Commit | Measured | p50, ms | p99, ms | p99.9, ms |
+|---|---|---|---|---|
+| `fa76bc7`, with a profiler on four nodes for 60 s | 300 s | 23 | 203 | 713 |
+| `f3c6a23`, with the lag limit [alternating](#priorities) | 420 s | 21 | 49.9 | 140 |
+
+The first run went on to 400,000/s for 10 s. All commands were decided, the slowest after 8.8 s, and latency was normal about 10 s after the herd.
+
+## Entries
+
+Four cells of virtual machines, 100,000 devices each at 10,000/s, switching between the rows every 6 s for 150 s. Latencies
+are those of the median second, for each cell. CPU is the mean over the 12 nodes.
+
+| Setting | CPU | p50, ms | p99, ms |
+|---|---|---|---|
+| 20 ms between entries | 69% | 32, 37, 28, 27 | 132, 88, 65, 85 |
+| The same, with followers at a low priority | 70% | 31, 36, 27, 26 | 112, 85, 68, 81 |
+| That, with all leaders proposing at the same instants | 71% | 31, 33, 28, 26 | 86, 79, 65, 75 |
+| 40 ms, with followers at a low priority | 59% | 39, 46, 38, 37 | 73, 82, 63, 64 |
+
+On slow machines the longer interval costs 10 ms of median and improves the tail. The interval is now twice the commit latency, within 20 to 40 ms.
+That latency first included the entry's own commands, which fewer entries do not make cheaper: `SequencerTest` showed a herd's
+worst latency at 74 ms, against its limit of 60.
+
+A batch also waited twice, for up to 10 ms in the client and up to 20 ms in the leader. An entry now leaves when a batch arrives within a
+quarter of the interval. Simultaneous proposals were expected to share warm caches and packets. They saved no CPU, and were dropped.
+
+## Priorities
+
+Followers and snapshots run at nice 10. In the first design (`9d50bcd`), a lagging follower applied its next entry at the normal priority.
+That cannot help a thread that is inside a long entry: on a saturated node, one entry took 28 s. Now the leader
+drops to the followers' priority while any of them lags by 16 entries. Alternating that limit with 60 every 30 s gave a p99 of 50.2
+against 49.4 ms, so it stays.
+
+## Snapshots
+
+Under load the apply thread encodes nearly the whole shard, about 120 MB, at once. Writing those chunks straight to the file
+keeps them out of the old generation. But on a virtual machine, half of a snapshot's profile was the kernel touching new page cache,
+at about 4 ms per MB. So followers write directly, and a leader queues on its touched heap and takes fewer snapshots. The gain of
+each part was not measured.
+
+## Event encoding
+
+Half of an event's cost was in `String.getBytes`, and in a checksum over bytes that had just been copied. Writing ASCII directly and checksumming
+once per entry took 8,000 recorded events from 433 and 479 ns each to 362 and 257 ns, on one busy virtual machine. Decoding, which did
+not change, varied from 131 to 211 ns in the same runs, so this gain is within the noise.
+
+## Collectors
+
+One cell each, 300,000 devices at 10,000/s, a 96 MiB young generation, one node's safepoints in the last 60 s:
+
+| Options | Longest pause | Note |
+|---|---|---|
+| Serial | 112 ms | Pauses over 100 ms while the heap grew |
+| Serial, huge pages, touched at the start | 33 ms | Touching 1.5 GiB took 5.6 to 6.5 s on a new machine, and 0.2 s again at once |
+| G1, the same | 200 ms | A saturated machine |
+| Shenandoah, the same | 37 ms | The cell fell seconds behind. One run cannot tell whether the machines or the collector caused that |
+
+With 512 MiB and a million devices at 10,000/s, a young pause of 20 to 60 ms comes about every 17 s. `MaxTenuringThreshold` of 1 or 0 did not clearly
+shorten it, and 0 promoted 300 MB more. The heap grows by 0.65 MB/s, so a full collection is due after about 20 minutes.
+
+## Rejected and not tried
+
+- Preallocated log segments. An append with its fsync took 490 to 630 µs of CPU on journalled ext4 over a loop device, and an overwrite 120 to
+  140 µs. On the plain virtual disk it was 90 to 170 against 60 to 120 µs. The fault checker finds unsynced bytes and torn tails by
+  file size, so preallocation would disable those two checks.
+- Compiler thresholds. After five minutes, interpreted and first-tier code were 3% of the time outside the markets.
+- Sending entries to the second follower in larger, later batches. It would save a third of the messages, but a pause of
+  the first follower would then delay commits.
+- A Raft that runs on the event loop. A leader's entry passes through seven threads.
+
+## A thousand machines
+
+Reading the benchmark found three things that grow with the square of the cluster or pass through one node:
+
+| Before | Now |
+|---|---|
+| Each load machine searched all shards for one device of each shard: 810,000 calls at 900 shards | One named device and shard for each load machine |
+| Each load machine polled the status of all nodes, through the first node | Only the loading machine does. The others poll one node's routing version |
+| `audit` needed every node's files, and `backup` copied one shard at a time through one node | `audit` reads a backup, which copies 16 shards at once from their own nodes |
+
+420 nodes on 14 eight-core machines, with 4 million devices and six load processes, began their warm-up after 108 s. Ten
+nodes were killed and restarted. The backup of 2.1 GB took 13 s, and its audit 85 s, with no violation.
