@@ -126,7 +126,7 @@ read and once as a reissued version.
 - That a lower limit would make the supply point bind in the final schedule. On a simulated clock it peaks between 85% and 95%, while substations
   reach 94% to 100% and feeders 100%.
 
-## Seeds 201 to 208
+## Seeds 201 to 209
 
 [Failover time](failover-time.md) has the causes of the long waits in these runs.
 
@@ -139,3 +139,5 @@ read and once as a reissued version.
 | 205 | Between the fixes | 3 | `--moves`, `stalled_disk` | 12 | Passed |
 | 206 | `9f259f8` | 7 | `--tls` | 60 | Passed |
 | 207 | The same, with the snapshot trigger in CPU time | 7 | `--moves` | 58 | Passed |
+| 208 | `8ddb69c` | 7 | | 60 | Passed |
+| 209 | `8ddb69c` | 7 | `--moves --tls` | 58 | Passed |
