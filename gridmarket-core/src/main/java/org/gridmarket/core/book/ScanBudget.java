@@ -17,7 +17,7 @@ final class ScanBudget {
         remainingOrderCount = Math.max(1, marketMillisSinceLastTick / ShardClock.TICK_MILLIS)
                 * Math.max(marketCount, MIN_MARKET_COUNT)
                 * ORDERS_PER_MARKET_AND_TICK;
-        reservedOrderCount = remainingOrderCount * 2 / 3;
+        reservedOrderCount = remainingOrderCount * 5 / 6;
     }
 
     void consume(int orderCount) {

@@ -13,7 +13,7 @@ import org.gridmarket.core.time.Horizon;
  */
 final class RowSchedule {
     /** The most ticks that a drifted row waits, which it does only if all rows have drifted. */
-    private static final int MAX_DELAY_TICKS = 64;
+    private static final int MAX_DELAY_TICKS = 160;
 
     private final int rowCount;
     private final BitSet rowsToClear = new BitSet();

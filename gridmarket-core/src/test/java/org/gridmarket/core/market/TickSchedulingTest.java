@@ -70,7 +70,7 @@ class TickSchedulingTest {
         grid.runTicks(1);
         assertThat(countFeedersWithFlow(grid, 100_000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
 
-        grid.runTicks(3);
+        grid.runTicks(6);
         assertThat(countFeedersWithFlow(grid, 100_000)).isEqualTo(FEEDER_IDS.size());
     }
 

@@ -26,7 +26,7 @@ public final class MemoryBenchmark {
 
     private MemoryBenchmark() {}
 
-    /** Takes the scale, the seed, and any number of day counts. */
+    /** Needs {@code -XX:+UseSerialGC -XX:MarkSweepDeadRatio=0}. Takes the scale, the seed, and any number of day counts. */
     public static void main(String[] arguments) {
         GeneratorOptions options = GeneratorOptions.of(
                 ScenarioKind.SCARCE_FORTNIGHT, Double.parseDouble(arguments[0]), Long.parseLong(arguments[1]));
