@@ -612,7 +612,7 @@ components:
     Explanation:
       type: object
       required: [feederId, order, rank, queuedAheadCount, homeShortfallPercent, levelShortfallPercent, advanceLimitKwh,
-        slots]
+        countedKwh, slots]
       properties:
         feederId: {type: string}
         order: {$ref: "#/components/schemas/Order"}
@@ -621,6 +621,7 @@ components:
         homeShortfallPercent: {type: number}
         levelShortfallPercent: {type: number}
         advanceLimitKwh: {type: number, description: "What the order may book ahead of an expected shortage."}
+        countedKwh: {type: number, description: "The part of the order's energy that is within its home's demand cap, and so earns rank."}
         slots: {type: array, items: {$ref: "#/components/schemas/ExplainedSlot"}}
     ExplainedSlot:
       type: object
