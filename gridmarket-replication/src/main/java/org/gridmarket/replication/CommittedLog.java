@@ -116,6 +116,14 @@ public final class CommittedLog implements Closeable {
         return baseSnapshot;
     }
 
+    /** Copies the append-only files of the latest snapshot, if there is one, into the empty {@code directory}. */
+    public void copyAppendOnlyFiles(Path directory) throws IOException {
+        StoredSnapshot latest = replicas.get(0).snapshots().getLatest();
+        if (latest != null) {
+            latest.restoreAppendOnlyFiles(latest.getPosition().index(), directory, /* copiesFiles= */ true);
+        }
+    }
+
     /**
      * Returns how many entries at the end are in no majority of the directories. Either they were in flight at the stop, or
      * they were acknowledged and another copy is missing; the directories cannot tell which.

@@ -1,26 +1,46 @@
 package org.gridmarket.server.audit;
 
 import java.io.IOException;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.replication.CommittedLog;
+import org.gridmarket.scenario.TemporaryDirectory;
 import org.gridmarket.server.history.History;
 import org.gridmarket.server.history.HistoryReader;
 import org.gridmarket.server.history.SettlementHistory;
 import org.gridmarket.server.shard.ShardDirectory;
 import org.gridmarket.server.shard.ShardObserver;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a shard's history whose log entries have expired or follow other rules, and so cannot be replayed. */
-final class HistoryPrefix {
+final class HistoryPrefix implements AutoCloseable {
     private final History history;
     private final long endPosition;
+    private @Nullable TemporaryDirectory copyDirectory;
 
-    HistoryPrefix(StoredShard shard, long endPosition) throws IOException {
-        this.history = findLongestHistory(shard, endPosition);
+    HistoryPrefix(StoredShard shard, CommittedLog log, long endPosition) throws IOException {
+        History found = findLongestHistory(shard, endPosition);
+        if (found == null) {
+            // A backup has its history only inside the snapshot.
+            copyDirectory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+            log.copyAppendOnlyFiles(copyDirectory.getPath());
+            found = new History(copyDirectory.getPath());
+        }
+        this.history = found;
         this.endPosition = endPosition;
+    }
+
+    @Override
+    public void close() {
+        if (copyDirectory != null) {
+            copyDirectory.close();
+        }
     }
 
     /** See {@link History#readExpiredBeforeMillis}. */
@@ -36,23 +56,19 @@ final class HistoryPrefix {
     }
 
     /** Returns the history that reaches {@code endPosition} and retains the oldest events. */
-    private static History findLongestHistory(StoredShard shard, long endPosition) throws IOException {
-        NavigableMap<Long, History> historiesByRetainedPosition = new TreeMap<>();
-        IOException failure = new IOException("no replica has the history up to position " + endPosition);
+    private static @Nullable History findLongestHistory(StoredShard shard, long endPosition) {
+        List<History> histories = new ArrayList<>();
         for (ShardDirectory replica : shard.replicas()) {
             try {
-                History history = new History(replica.getHistoryDirectory());
-                if (history.getEndPosition() >= endPosition) {
-                    historiesByRetainedPosition.putIfAbsent(history.getRetainedPosition(), history);
-                }
+                histories.add(new History(replica.getHistoryDirectory()));
             } catch (IOException exception) {
-                failure.addSuppressed(exception);
+                // HistoryComparison reports the damage.
             }
         }
-        if (historiesByRetainedPosition.isEmpty()) {
-            throw failure;
-        }
-        return historiesByRetainedPosition.firstEntry().getValue();
+        return histories.stream()
+                .filter(history -> history.getEndPosition() >= endPosition)
+                .min(Comparator.comparingLong(History::getRetainedPosition))
+                .orElse(null);
     }
 
     private void readRecords(HistoryReader reader, ShardObserver observer) throws IOException {

@@ -86,9 +86,8 @@ public final class Replay {
         }
 
         @Override
-        public void onStart(long index, ShardView view) throws IOException {
+        public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
             startMillis = view.queries().getMarketMillis();
-            HistoryPrefix prefix = new HistoryPrefix(shard, view.historyPosition());
             expiredBeforeMillis = prefix.readExpiredBeforeMillis();
             prefix.read(this);
         }

@@ -83,8 +83,7 @@ final class ShardAudit implements StoredShard.Visitor {
     }
 
     @Override
-    public void onStart(long index, ShardView view) throws IOException {
-        HistoryPrefix prefix = new HistoryPrefix(shard, view.historyPosition());
+    public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
         long startMillis = view.queries().getMarketMillis();
         long expiredBeforeMillis = prefix.readExpiredBeforeMillis();
         if (expiredBeforeMillis > 0) {

@@ -31,7 +31,7 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
     /** Follows a replay. */
     interface Visitor extends ShardObserver {
         /** Receives the state at which the retained log starts, after entry {@code index}, which may be 0. */
-        default void onStart(long index, ShardView view) throws IOException {}
+        default void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {}
 
         /** Receives {@link CommittedLog#countUnreplicatedEntries}. */
         default void onUnreplicatedEntries(long entryCount) {}
@@ -99,7 +99,10 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
             log.skipToRulesVersion(MarketShard.RULES_VERSION);
             SnapshotSource baseSnapshot = log.getBaseSnapshot();
             EntryApplier applier = EntryApplier.load(baseSnapshot, loadSkippedInputs(), visitor);
-            visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView());
+            try (HistoryPrefix prefix =
+                    new HistoryPrefix(this, log, applier.getView().historyPosition())) {
+                visitor.onStart(baseSnapshot == null ? 0 : baseSnapshot.getIndex(), applier.getView(), prefix);
+            }
             log.forEachEntry((index, term, data) -> {
                 LogEntry entry = EntryApplier.parseEntry(index, data, MarketShard.RULES_VERSION);
                 visitor.onStamp(term, entry);

@@ -87,6 +87,13 @@ class AuditTest {
         assertThat(report.checkedFromMillis()).isPositive();
         assertThat(report.violations().listExamples()).isEmpty();
         assertSameResults(directory.resolve("replayed"), directory.resolve("expected"));
+
+        // As in a backup, only the snapshots hold the history.
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            MoreFiles.deleteRecursively(getReplica(dataDirectory, nodeId).getHistoryDirectory());
+        }
+        Replay.writeResults(dataDirectory, directory.resolve("from-snapshots"));
+        assertSameResults(directory.resolve("from-snapshots"), directory.resolve("expected"));
     }
 
     @Test
