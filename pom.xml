@@ -32,6 +32,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- For the test JVMs. They are too short-lived to repay the optimizing compiler; see journal/test-time.md. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC -Xms512m</argLine>
+    <forkCount>2</forkCount>
     <grpc.version>1.85.1</grpc.version>
     <!-- SOFAJRaft's generated messages need the 3.x runtime. -->
     <protobuf.version>3.25.9</protobuf.version>
@@ -188,8 +189,6 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <!-- The cluster tests mostly wait for ticks and timeouts, so two forks pay even on two cores. -->
-            <forkCount>2</forkCount>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>
               <gridmarket.projectDirectory>${maven.multiModuleProjectDirectory}</gridmarket.projectDirectory>

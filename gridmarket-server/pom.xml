@@ -12,6 +12,11 @@
   <artifactId>gridmarket-server</artifactId>
   <description>The node: shards, placement, and the gRPC and HTTP APIs.</description>
 
+  <properties>
+    <!-- The cluster tests mostly wait for ticks and timeouts, so a third fork pays even on two cores. -->
+    <forkCount>3</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.gridmarket</groupId>

@@ -65,14 +65,13 @@ public final class Replay {
     }
 
     private static ShardResult replayShard(StoredShard shard, FillSink sink) throws IOException {
-        ShardResult result = new ShardResult(shard, sink);
+        ShardResult result = new ShardResult(sink);
         ShardView finalView = shard.replay(result);
         result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
         return result;
     }
 
     private static final class ShardResult implements StoredShard.Visitor {
-        private final StoredShard shard;
         private final FillSink sink;
         private final List<SettlementRow> rows = new ArrayList<>();
         private long commandCount;
@@ -80,8 +79,7 @@ public final class Replay {
         private long expiredBeforeMillis;
         private long unreplicatedEntryCount;
 
-        ShardResult(StoredShard shard, FillSink sink) {
-            this.shard = shard;
+        ShardResult(FillSink sink) {
             this.sink = sink;
         }
 

@@ -16,8 +16,8 @@ public final class LoopbackPorts {
     /** Operating systems take the ports of outgoing connections from above these ranges. */
     private static final int MIN_BASE_PORT = 10_000;
 
-    private static final int RANGE_COUNT = 2;
-    private static final int PORTS_PER_RANGE = 3000;
+    private static final int RANGE_COUNT = 6;
+    private static final int PORTS_PER_RANGE = 1500;
     private static final int ATTEMPT_COUNT = 100;
 
     private LoopbackPorts() {}
