@@ -32,3 +32,13 @@ SIGSTOP: 496,113 commands were decided, the audit was clean, and `replay` equall
 The external checker reported 404 violations at its default grace of 5 s of market time, which is 8 ms of real time at
 that speed. The only kind it listed was a fill after a cancel. With a grace of one market hour, above the run's longest
 command lag of 53 minutes, it reported none.
+
+## Speed
+
+An audit of 4.4 million commands had taken 84 s and their replay 103 s, but on a machine with other work. With 8 cores of its own
+the same code took 16 to 20 s and 14 to 19 s for 4.5 million. The parallel collector, huge pages and parallel formatting gave 15 to
+17 s for both, which is inside those ranges.
+
+In a profile of the audit, 91% of the time is in applying entries, of which 16 points are the checks of events and money. The
+merge of flows takes 6%, on its own thread. Moving the checks to a second thread per shard could gain at most a sixth, and would
+have to copy each event, so it was not built. Both commands otherwise run at the speed of the markets, one thread per shard.

@@ -29,4 +29,6 @@ Each thread sorts 16 MiB runs of binary events, and one thread merges and format
 run and about 125 as text, so the runs add little to the disk space needed.
 
 For 20 million rows (2.4 GB) from four threads, in three runs with a 512 MB heap, adding took 1.4 to 2.2 s and merging
-6.5 to 7.1 s. That extrapolates to a serial 70 s at full scale. Formatting time ranges in parallel is the next step.
+6.5 to 7.1 s. That extrapolates to a serial 70 s at full scale. The merging thread now passes 64 KiB of records at a time
+to a pool, which formats them and writes them in order. The estimate of 200 million rows proved about seven times too high, so
+that [gained little](virtual-time.md#keeping-the-cores-busy).
