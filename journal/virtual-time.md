@@ -86,5 +86,5 @@ start about 1 s and the result files about 2 s.
 **Wrong guess:** that the serial merge of fills cost 70 s at full size. That assumed 200 million rows; this run has about
 7 million, in 0.9 GB.
 
-`orders.csv` is still read twice, so that a malformed last row is refused before the run and not after it. Both passes
-together are about 3% of the CPU time, and the markets 89%. Each further gain must come from the markets.
+`orders.csv` is still read twice, so that a malformed last row is refused before the run and not after it. In a profile at
+scale 0.025, both passes together take 3%, the markets 84% and the statistics 5%.
