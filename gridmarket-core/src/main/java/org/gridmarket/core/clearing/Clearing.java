@@ -307,8 +307,8 @@ public final class Clearing implements Allocator {
         recordScarcity(row);
         int terms = computeTerms(row);
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
-        boolean curtailing =
-                sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
+        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
+                || isCurtailmentUnfinished(row, curtailmentLimit);
         // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
         // first.
         long budget = deadlocks.hasWaitingCurtailment(row)
@@ -327,6 +327,16 @@ public final class Clearing implements Allocator {
             link.setOutgoing(row, Signal.ENERGY_PRICE, boundary.getEnergyPrice(row));
             link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
         }
+    }
+
+    /** Without an excess anywhere, a raised floor only answers an earlier request, and the two would alternate forever. */
+    private boolean hasCurtailmentCause(int row, long limit) {
+        int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
+                | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
+        return (terms & Signal.MANDATORY) != 0
+                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
+                || hasExcessBelow()
+                || getExposure(row) > limit;
     }
 
     /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */

@@ -241,7 +241,8 @@ final class Market {
         if (capacity.confirmChanges(allocator::getExposure, reservedVersion, hasExcessBelow)) {
             applyForecastChange();
         }
-        link.setOutgoingHeader(Summary.Header.HAS_EXCESS, hasExcessBelow || capacity.hasExcess() ? 1 : 0);
+        link.setOutgoingHeader(
+                Summary.Header.HAS_EXCESS, hasExcessBelow || capacity.hasExcess() || isRecovering() ? 1 : 0);
         // Curtailment starts and stops with time alone, which no row's input shows.
         for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
             allocator.invalidate(row);
