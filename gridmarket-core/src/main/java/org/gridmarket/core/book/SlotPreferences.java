@@ -14,6 +14,9 @@ final class SlotPreferences {
     /** A gold order that needs more than this share of its window at full power never yields a slot. */
     private static final int MAX_YIELDING_GOLD_DUTY_PERCENT = 66;
 
+    /** On a first day that is expected to be short, an order yields a slot of which it covers less than this. */
+    private static final int FIRST_DAY_MIN_COVERED_PERCENT = 70;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -71,9 +74,12 @@ final class SlotPreferences {
             return false;
         }
         int scarcityPercent = book.shortages.getScarcityPercent(book.shortages.toDayRow(row));
-        return scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY
-                ? book.rationing.expectsFirstDayShortage(orders.getDirection(order))
-                : computeCoveredPercent(order, slot) < scarcityPercent;
+        if (scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY) {
+            scarcityPercent = book.rationing.expectsFirstDayShortage(orders.getDirection(order))
+                    ? FIRST_DAY_MIN_COVERED_PERCENT
+                    : 0;
+        }
+        return computeCoveredPercent(order, slot) < scarcityPercent;
     }
 
     /** Returns the order's rank in {@code slot}. Orders that yield it rank below others, by the share that they cover. */
