@@ -22,8 +22,6 @@ import org.gridmarket.core.time.Horizon;
 
 /** The state of one feeder's market. The other classes of this package each apply one group of rules to it. */
 final class Book {
-    private static final int CURVE_MILLIS_PER_ORDER = 100;
-    private static final int QUEUE_MILLIS_PER_ORDER = 20;
 
     final String feederId;
     final Boundary boundary;
@@ -50,8 +48,8 @@ final class Book {
     /** The rows that have changed since the last tick, and hold or need more than their target. */
     final BitSet recalledRows = new BitSet();
 
-    final ScanTimer curveTimer = new ScanTimer(CURVE_MILLIS_PER_ORDER);
-    final ScanTimer queueTimer = new ScanTimer(QUEUE_MILLIS_PER_ORDER);
+    final ScanTimer curveTimer = new ScanTimer();
+    final ScanTimer queueTimer = new ScanTimer();
 
     Book(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         this.quotes = quotes;
