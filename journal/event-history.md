@@ -55,4 +55,9 @@ Three readers needed more than an error:
 - **Wrong guess:** that the audit needs no event from before its first log entry. Those events hold the fills of the next 36
   hours, without which a later release looks like an export. The limit check now starts one horizon later.
 
+The period was at first measured on the replica's wall clock. One clock set a week ahead would have deleted events that were
+minutes old, and a move or a snapshot transfer from that replica would have made the loss permanent. Its future timestamp would
+then have stopped expiry. Market time resists one wrong clock, but runs faster in simulations. Each snapshot now records the
+group's uptime instead. A restart forgets the uptime since the last snapshot, which only lengthens the retention.
+
 The cost is that statements reach back only 4 to 11 days by default. Compacted segments are never deleted.

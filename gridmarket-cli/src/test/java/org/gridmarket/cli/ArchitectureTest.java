@@ -95,6 +95,19 @@ class ArchitectureTest {
         PURITY_RULE.check(CORE_CLASSES);
     }
 
+    /** A wall clock that jumps must not decide an election or expire stored data. */
+    @Test
+    void replicationReadsNoWallClock() {
+        noClasses()
+                .that()
+                .resideInAPackage("org.gridmarket.replication..")
+                .should()
+                .accessTargetWhere(describe(
+                        "the target reads the wall clock",
+                        (JavaAccess<?> access) -> access.getName().matches("currentTimeMillis|now")))
+                .check(ALL_CLASSES);
+    }
+
     @Test
     void coreUsesNoFloatingPoint() {
         assertThat(CORE_CLASSES).isNotEmpty();

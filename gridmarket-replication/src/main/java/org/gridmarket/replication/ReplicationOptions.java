@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param electionTimeout how long a follower waits without a message from the leader before it starts an election
  * @param snapshotLogBytes a snapshot is taken after about this many bytes of entries, or four times as many on a leader
  * @param snapshotEntryCount a snapshot is also taken after about this many entries
- * @param archiveRetention the minimum wall-clock time for which compacted entries remain available for replay
+ * @param archiveRetention the minimum uptime for which compacted entries remain available for replay
  * @param scrubBytesPerSecond the rate at which each replica verifies its retained files
  */
 public record ReplicationOptions(

@@ -115,8 +115,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         context.requireRunning();
         snapshotTrigger.resetThresholds();
         LogPosition position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
-        RetentionPolicy policy =
-                new RetentionPolicy(archiveRetention, System.currentTimeMillis(), stateMachine.getRulesVersion());
+        RetentionPolicy policy = new RetentionPolicy(
+                archiveRetention, context.storage().snapshots().getUptimeMillis(), stateMachine.getRulesVersion());
         // Created before the capture, so that a captured task always runs and can release what it holds.
         SnapshotBuilder builder =
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);

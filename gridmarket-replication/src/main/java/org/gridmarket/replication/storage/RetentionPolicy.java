@@ -10,8 +10,10 @@ import org.gridmarket.replication.proto.SnapshotManifest;
 /**
  * Decides which kept snapshots and archive files a new snapshot carries. One snapshot is kept per retention period, so
  * the archive spans between one and two periods.
+ *
+ * @param uptimeMillis the value of {@link SnapshotStore#getUptimeMillis} at the new snapshot
  */
-public record RetentionPolicy(Duration retention, long nowEpochMillis, int rulesVersion) {
+public record RetentionPolicy(Duration retention, long uptimeMillis, int rulesVersion) {
     /** Returns the kept snapshots of a new snapshot at {@code index}, given its predecessor. */
     List<KeptSnapshot> selectKeptSnapshots(SnapshotManifest previous, long index) {
         List<KeptSnapshot> kept = new ArrayList<>(previous.getKeptSnapshotsList());
@@ -21,7 +23,7 @@ public record RetentionPolicy(Duration retention, long nowEpochMillis, int rules
             kept.add(KeptSnapshot.newBuilder()
                     .setIndex(startsRules ? previous.getIndex() : index)
                     .setRulesVersion(rulesVersion)
-                    .setCreatedEpochMillis(nowEpochMillis)
+                    .setUptimeMillis(uptimeMillis)
                     .build());
         }
         while (kept.size() > 1 && isExpired(kept.get(1))) {
@@ -37,6 +39,6 @@ public record RetentionPolicy(Duration retention, long nowEpochMillis, int rules
     }
 
     private boolean isExpired(KeptSnapshot snapshot) {
-        return nowEpochMillis - snapshot.getCreatedEpochMillis() >= retention.toMillis();
+        return uptimeMillis - snapshot.getUptimeMillis() >= retention.toMillis();
     }
 }

@@ -37,6 +37,7 @@ public final class SnapshotBuilder {
                         .setIndex(index)
                         .setTerm(position.term())
                         .setMembership(membership)
+                        .setUptimeMillis(policy.uptimeMillis())
                         .addAllKeptSnapshots(policy.selectKeptSnapshots(previous.manifest(), index))
                         .build());
         for (SnapshotFile file : previous.listFiles(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,10 @@ public final class SnapshotStore {
     private final List<StoredSnapshot> pinnedSnapshots = new ArrayList<>();
 
     private volatile @Nullable StoredSnapshot latest;
+    /** When {@link #latest} was staged or loaded. */
+    private long latestNanos = System.nanoTime();
+
+    private volatile long stagedNanos;
 
     SnapshotStore(Path directory) throws IOException {
         this.directory = directory;
@@ -37,6 +42,15 @@ public final class SnapshotStore {
     public LogPosition getLatestPosition() {
         StoredSnapshot snapshot = latest;
         return snapshot == null ? LogPosition.EMPTY : snapshot.getPosition();
+    }
+
+    /**
+     * Returns the latest snapshot's uptime plus the monotonic time since it was staged or loaded. Between two snapshots
+     * it never advances by more than real time, so neither a wrong wall clock nor an outage expires data.
+     */
+    public synchronized long getUptimeMillis() {
+        return (latest == null ? 0 : latest.manifest().getUptimeMillis())
+                + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - latestNanos);
     }
 
     /** Returns the latest snapshot and protects it from deletion until {@link #unpinSnapshot}. */
@@ -63,6 +77,7 @@ public final class SnapshotStore {
 
     /** Starts a snapshot in the staging directory. The caller adds the files. */
     StoredSnapshot stageSnapshot(SnapshotManifest manifest) throws IOException {
+        stagedNanos = System.nanoTime();
         deleteStagedSnapshot();
         StoredSnapshot staged = new StoredSnapshot(getStagingDirectory(), manifest);
         // No fsync here, on the apply thread: the commit syncs both directories.
@@ -89,6 +104,7 @@ public final class SnapshotStore {
         DurableFiles.moveAtomically(staged.directory(), committed.directory());
         synchronized (this) {
             latest = committed;
+            latestNanos = stagedNanos;
         }
         for (Map.Entry<Long, Path> older :
                 DurableFiles.listByIndex(directory, "").headMap(index).entrySet()) {

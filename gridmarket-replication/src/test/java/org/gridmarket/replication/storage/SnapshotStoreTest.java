@@ -67,8 +67,8 @@ class SnapshotStoreTest {
     @Test
     void retainsBetweenOneAndTwoPeriods() throws IOException {
         try (ReplicaStorage storage = openStorage("a")) {
-            for (long nowMillis : new long[] {0, 50, 100, 199}) {
-                saveSnapshot(storage, nowMillis);
+            for (long uptimeMillis : new long[] {0, 50, 100, 199}) {
+                saveSnapshot(storage, uptimeMillis);
             }
             assertThat(listRetainedIndexes(storage)).containsExactly(1L, 2L, 3L, 4L);
 
@@ -78,6 +78,26 @@ class SnapshotStoreTest {
             assertThat(snapshot.getStateDirectory(snapshot.getBaseIndex()).resolve("state"))
                     .hasContent("3");
             assertThat(TestFiles.findFiles(directory, ArchiveFiles.SUFFIX)).hasSize(2);
+        }
+    }
+
+    @Test
+    void uptimeContinuesFromTheSnapshotAfterARestartOrImport() throws IOException {
+        long dayMillis = Duration.ofDays(1).toMillis();
+        try (ReplicaStorage storage = openStorage("a")) {
+            saveSnapshot(storage, dayMillis);
+        }
+        long startNanos = System.nanoTime();
+        try (ReplicaStorage source = openStorage("a");
+                ReplicaStorage target = openStorage("b")) {
+            importSnapshot(source.snapshots().getLatest(), target, 3);
+
+            for (ReplicaStorage storage : List.of(source, target)) {
+                assertThat(storage.snapshots().getUptimeMillis() - dayMillis)
+                        .isBetween(
+                                0L,
+                                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+            }
         }
     }
 
@@ -94,11 +114,14 @@ class SnapshotStoreTest {
     }
 
     /** Appends one record and takes a snapshot of it. */
-    private StoredSnapshot saveSnapshot(ReplicaStorage storage, long nowMillis) throws IOException {
+    private StoredSnapshot saveSnapshot(ReplicaStorage storage, long uptimeMillis) throws IOException {
         LogPosition position = new LogPosition(1, storage.getLastPosition().index() + 1);
         storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
         SnapshotBuilder builder = new SnapshotBuilder(
-                storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, nowMillis, 0));
+                storage,
+                position,
+                GroupMembership.getDefaultInstance(),
+                new RetentionPolicy(RETENTION, uptimeMillis, 0));
         Files.writeString(builder.getDirectory().resolve("state"), Long.toString(position.index()));
         builder.addAppendOnlyFile(Files.writeString(directory.resolve("history"), "event"), 5);
         builder.commitSnapshot();
