@@ -17,7 +17,7 @@ import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from statistics import fmean
@@ -67,17 +67,27 @@ CASES = {
 
 @dataclass
 class Home:
-    """One home's buy orders over a run. Arrivals are in hours after noon UTC."""
+    """One home's buy orders over a run.
+
+    Arrivals are in hours after noon UTC. `cancelled_wh` was delivered to orders that were cancelled later.
+    """
 
     feeder_id: str
     level: str
     requested_wh: int = 0
     served_wh: int = 0
+    cancelled_wh: int = 0
     arrival_hours: list[float] = field(default_factory=list)
 
 
 def compute_served_percent(homes: list[Home]) -> float:
     return fmean(100 * home.served_wh / home.requested_wh for home in homes)
+
+
+def count_cancelled_energy(home: Home) -> Home:
+    return replace(
+        home, requested_wh=home.requested_wh + home.cancelled_wh, served_wh=home.served_wh + home.cancelled_wh
+    )
 
 
 def group_homes(homes: Iterable[Home], get_key: Callable[[Home], str]) -> dict[str, list[Home]]:
@@ -194,6 +204,22 @@ class Run:
             raise RuntimeError(f"the supply cost LP with reschedule={reschedule} failed: {result.message}")
         return float(result.fun) / 10**6
 
+    def find_binding_feeder_ids(self) -> set[str]:
+        """Returns the feeders that used 99% of their own import headroom in over 5% of the slots that they traded."""
+        feeder_wh: dict[str, Counter[int]] = defaultdict(Counter)
+        for key, slot_wh in self.import_wh.items():
+            feeder_wh[self.scenario.devices[key[0]]["feeder_id"]].update(slot_wh)
+
+        def is_full(feeder_id: str, slot: int) -> bool:
+            headroom_watts: int = self.scenario.get_headroom(feeder_id, slot * SLOT_MILLIS)[1]
+            return feeder_wh[feeder_id][slot] >= 0.99 * headroom_watts * SLOT_MILLIS / HOUR_MILLIS
+
+        return {
+            feeder_id
+            for feeder_id, slot_wh in feeder_wh.items()
+            if sum(is_full(feeder_id, slot) for slot in slot_wh) > 0.05 * len(slot_wh)
+        }
+
     def list_homes(self, node_id: str) -> list[Home]:
         homes: dict[str, Home] = {}
         for key, order in self.orders.items():
@@ -203,12 +229,17 @@ class Run:
                 home.requested_wh += self.checker.parse_kilo(order["energy_kwh"])
                 home.served_wh += self.compute_served_wh(key)
                 home.arrival_hours.append((self.get_placement_millis(key) / HOUR_MILLIS - 12) % 24)
+        for key, slot_wh in self.import_wh.items():
+            home_id = self.scenario.devices[key[0]]["home_id"]
+            if key not in self.orders and home_id in homes:
+                homes[home_id].cancelled_wh += max(0, slot_wh.total())
         return [homes[home_id] for home_id in sorted(homes)]
 
 
 def measure_fairness(run: Run, node_id: str) -> Row:
     device_counts = Counter(device["feeder_id"] for device in run.scenario.devices.values())
     homes_by_level = group_homes(run.list_homes(node_id), lambda home: home.level)
+    binding_feeder_ids = run.find_binding_feeder_ids()
     cells = defaultdict(list)
     for level in LEVELS:
         homes = homes_by_level[level]
@@ -217,9 +248,16 @@ def measure_fairness(run: Run, node_id: str) -> Row:
         arrival_gap = compute_quintile_gap(feeders, lambda home: fmean(home.arrival_hours))
         size_gap = compute_quintile_gap(substations, lambda home: device_counts[home.feeder_id])
         cells["Worst 1%, % of feeder mean"].append(f"{compute_worst_percent(feeders):.1f}")
+        feeders_with_cancels = [[count_cancelled_energy(home) for home in feeder] for feeder in feeders]
+        cells["The same, with cancelled orders' energy"].append(f"{compute_worst_percent(feeders_with_cancels):.1f}")
         cells["Worst 1%, % of substation mean"].append(f"{compute_worst_percent(substations):.1f}")
         cells["Early minus late"].append(f"{arrival_gap:+z.1f}")
         cells["Small minus large feeders"].append(f"{size_gap:+z.1f}")
+        slack_homes = [home for home in homes if home.feeder_id not in binding_feeder_ids]
+        siblings = group_homes(slack_homes, lambda home: run.scenario.nodes[home.feeder_id]["parent_id"]).values()
+        slack_size_gap = compute_quintile_gap(siblings, lambda home: device_counts[home.feeder_id])
+        cells["Without binding feeders: worst 1%"].append(f"{compute_worst_percent(siblings):.1f}")
+        cells["Without binding feeders: small minus large"].append(f"{slack_size_gap:+z.1f}")
     return {column: " / ".join(values) for column, values in cells.items()}
 
 
