@@ -88,3 +88,41 @@ It gained 0.2 on H, and gave early bronze arrivers a lead of 8 points. At eight 
 On H the gap to the optimum was 1,186 kWh. Orders that were later cancelled had received 568 kWh, which only hindsight
 avoids. About 560 kWh idled after 07:00, because orders with late deadlines had been served earlier. Export days have short,
 unaligned windows, so their first and last slots weigh much more.
+
+## Closing the gap
+
+Fresh seeds gave 97.1% to 97.9% over a fortnight, and 93% to 95% for sells. Subtracting the market's schedule from the LP's by
+time of day showed two losses besides cancels: idle slots at both ends of the night, and headroom held by part-slot fills.
+F5 is F20 at a 5% shortage, and XD is one day of X. One run per cell; runs with the same rules and small changes of timing differ
+by about 0.1.
+
+| | F5 | F20 | F50 | H | XD | X |
+|---|---|---|---|---|---|---|
+| Before | 97.0 | 98.0 | 97.4 | 96.0 | 93.2 | 93.1 |
+| After, without the last two rows below | 98.2 | 98.7 | 98.5 | 97.1 | 95.5 | 96.7 |
+
+| Change, alone | Points | Kept |
+|---|---|---|
+| Expected rent that orders use to choose slots, but never pay | F5 +1.0, F50 +0.4, X 0.0 | Yes. £100/MWh gives all but 0.1 of what £1,000 does; it is £200 |
+| On a first day, prefer the end of the window | H +0.7, XD −0.4 | Yes |
+| Gold and undeferred orders yield part slots too | H +0.3, XD +1.9 | Yes |
+| Yielded slots go to the earliest start, not the highest rank | XD +0.3, X +0.6 | Yes |
+| Negative expected rent for relief | Under 0.1 | No |
+| Return the headroom of a fill that ends early after a deadline was extended | XD +0.6 before gold yielded, then 0.0 | No |
+| With that, let orders book their last part slot ahead | XD +0.8, X −0.1, H −0.1, F5 −0.1 | No |
+| Open slots with a scarcity under 60% to all | F5 −0.1, X −0.1 | No |
+| Advance share gain of 12, not 5 (two other seeds of F5) | 0.0 and +0.3; 25 adds under 0.1 | Yes. Firm at once falls from 61% to 52% |
+| On a first day, yield only below 70% of a slot (five other seeds of XD) | −0.1 to +0.5 | Yes |
+
+Removing expected rent had been the wrong conclusion from a right measurement. Charged, it took most of the bill and gained nothing.
+Its use is to move gold and advance shares out of the cheap, contested middle of the night, and that needs no charge.
+
+Scarcity is the share of a slot for which the best denied order waited, because that is the slot's dual value in the LP: one
+more watt of headroom delivers that much energy. The same figure says which part slots are worth their headroom.
+
+The guess that export needed better placed relief was wrong. On XD the market already had as much relief inside the sellers'
+windows as the optimum.
+
+With steering separate from price, top rents of £0, £1, £5 and £20/MWh gave 97.2, 97.2, 97.2 and 97.1 on H, with rent at 1%, 2%,
+6% and 18% of charges and the same supply cost within 0.5%. It is £2, so that a quote still shows where the network binds.
+The pace is 100%: with expected rent, 130% gained nothing.
