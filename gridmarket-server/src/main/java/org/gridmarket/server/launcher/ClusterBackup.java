@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * written last, so an interrupted backup cannot be restored.
  */
 public record ClusterBackup(Path directory) {
-    private static final int LEADER_POLL_COUNT = 20;
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     private static final String STATE_FILE_NAME = "control-state.bin";
     private static final int COPY_THREAD_COUNT = 16;
@@ -194,11 +193,12 @@ public record ClusterBackup(Path directory) {
         return ShardDirectory.of(getShardsDirectory(), shardId).getLogDirectory();
     }
 
-    /** Returns the shards once each has a leader, or as they are after several election timeouts. */
+    /** Returns the shards once each has a leader, or as they are after {@link #RETRY_TIMEOUT}. */
     private static List<ShardStatus> awaitLeaders(ClusterMaintenance cluster) {
-        for (int attempt = 1; ; attempt++) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
             List<ShardStatus> shards = cluster.readStatus().getShardsList();
-            if (attempt == LEADER_POLL_COUNT
+            if (System.nanoTime() - deadlineNanos > 0
                     || shards.stream()
                             .noneMatch(shard -> shard.getLeaderNodeId().isEmpty())) {
                 return shards;

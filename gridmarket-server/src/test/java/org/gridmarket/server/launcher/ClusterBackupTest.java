@@ -1,0 +1,72 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ClusterBackupTest {
+    private static final int LEADERLESS_STATUS_COUNT = 20;
+
+    private final AtomicInteger statusCount = new AtomicInteger();
+
+    @Test
+    void waitsForLeadersThatAreMissingForTenSeconds(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                        .withChannelCustomizer(channel -> channel.intercept(new StatusInterceptor())))) {
+            assertThat(new ClusterBackup(directory.resolve("backup")).writeBackup(new ClusterMaintenance(client)))
+                    .isEqualTo(3);
+        }
+        assertThat(statusCount).hasValueGreaterThan(LEADERLESS_STATUS_COUNT);
+    }
+
+    private ClusterStatus hideLeaders(ClusterStatus status) {
+        ClusterStatus.Builder result = status.toBuilder();
+        if (statusCount.incrementAndGet() <= LEADERLESS_STATUS_COUNT) {
+            result.getShardsBuilderList().forEach(ShardStatus.Builder::clearLeaderNodeId);
+        }
+        return result.build();
+    }
+
+    private final class StatusInterceptor implements ClientInterceptor {
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {
+                    super.start(new StatusListener<>(listener), headers);
+                }
+            };
+        }
+    }
+
+    private final class StatusListener<R> extends SimpleForwardingClientCallListener<R> {
+        StatusListener(ClientCall.Listener<R> listener) {
+            super(listener);
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // The replacement has the message's own type.
+        public void onMessage(R message) {
+            super.onMessage(message instanceof ClusterStatus status ? (R) hideLeaders(status) : message);
+        }
+    }
+}
