@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,7 @@ public final class ControlPlane implements AutoCloseable {
     private final LeaderBalancer leaderBalancer;
     private final ExecutorService threads = Executors.newFixedThreadPool(3, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
+    private final Map<String, Long> appliedIndexesByShardId = new HashMap<>();
     private volatile boolean paused;
     private volatile boolean serving;
 
@@ -192,9 +194,11 @@ public final class ControlPlane implements AutoCloseable {
         for (ShardReplica replica : shardHost.listReplicas()) {
             replica.setPaused(paused);
             ReplicaStatus status = replica.getLog().getStatus();
-            if (paused
-                    && status.snapshotIndex() < status.appliedIndex()
-                    && status.appliedIndex() == status.lastLogIndex()) {
+            // An election appends an entry that the applied index does not count, so a constant index also means done.
+            Long previousIndex = appliedIndexesByShardId.put(status.groupId(), status.appliedIndex());
+            boolean hasApplied = status.appliedIndex() == status.lastLogIndex()
+                    || Objects.equals(previousIndex, status.appliedIndex());
+            if (paused && hasApplied && status.snapshotIndex() < status.lastLogIndex()) {
                 replica.getLog().takeSnapshot();
             }
         }
