@@ -66,3 +66,164 @@ the long wait is that each loss came before the previous replica could vote agai
 
 - Preallocated log segments. Overwriting with fdatasync took 45 µs of CPU against 115 µs for appending, which would save 1% of a core.
 - Giving the leader's apply thread priority over the two followers' on the same core.
+
+## After the rewrite of the hot paths
+
+[Performance](../docs/performance.md) has the commands and the headline figures. All deployments ran at once, on separate virtual machines, with
+their data on the plain virtual disk. Percentiles of a part of a run come from adding its per-second histograms.
+
+### Every run on three machines
+
+Commit `d3b20ca`. The seed is 7010 + 100 × round + cell. Each entry is the offered rate and the p99 in ms.
+
+| Cell | Devices | First book fill, s | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|---|
+| 0 | 1,000,000 | 46 | 15,000: 62 | 30,000: 129 | 24,000: 75 |
+| 1 | 1,000,000 | 64 | 15,000: 243 | 24,000: 165 | 9,000: 50 |
+| 2 | 1,000,000 | 63 | 24,000: 309 | 18,000: 240 | 9,000: 69 |
+| 3 | 1,000,000 | 49 | 24,000: 66 | 36,000: 102 | 33,000: 117 |
+| 4 | 1,000,000 | 39 | 33,000: 98 | 39,000: 428 | 30,000: 84 |
+| 5 | 1,000,000 | 42 | 33,000: 105 | 27,000: 79 | 30,000: 103 |
+| 6 | 1,000,000 | 45 | 45,000: 3,129 | 33,000: 98 | 39,000: 909 |
+| 7 | 1,000,000 | 101 | 45,000: 30,671 | 18,000: 1,163 | 6,000: 141 |
+| 8 | 121,212 | 11 | 15,000: 56 | 27,000: 63 | 36,000: 623 |
+| 9 | 121,212 | 16 | 24,000: 84 | 30,000: 395 | 27,000: 63 |
+| 10 | 121,212 | 14 | 33,000: 360 | 18,000: 48 | 27,000: 83 |
+| 11 | 121,212 | 15 | 45,000: 1,360 | 24,000: 84 | 30,000: 69 |
+
+Only cell 7 at 45,000/s refused commands (5,120), and it decided 30,570/s. The three cells that filled their books slowest also had the lowest
+capacity. Three rates per cell are a coarse search, and p99 does not always rise with the rate.
+
+On 99 machines at 790,000/s, 10 of the 17 load hosts still saw a p99 under 100 ms, and the worst saw 2.1 s. Placement ignores a machine's speed, so
+the slowest of 33 cells probably set the capacity. No rate between 640,000 and 790,000/s was tried; 80% of a single cell would be 713,000 to 792,000/s.
+
+### Thirty minutes
+
+A full collection was expected after 20 minutes, and none ran. The tail grew anyway: p99 was 45 to 49 ms for 15 minutes, and 116 ms in
+minutes 20 to 25, before the gate. Places outnumber cancels, so the book nearly doubled meanwhile; no profile was taken to confirm that as the cause.
+At the gate, one entry took 0.6 to 2.4 s on each replica that logged it, with three replicas sharing a core. A short run sees neither effect.
+
+The run was meant to cross the slot boundary, but the book filled sooner than expected, and it ended about 1 s too early.
+
+### Headroom
+
+`bench probe headroom` with 4 million devices and no other load. With at most 100 samples, p99 is the worst or the second worst.
+
+| Commit | Servers up | Orders that gained, of 100 | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `d3b20ca` | 12 | 99, 100, 100 | 831, 498, 438 | 9,568, 6,193, 6,062 |
+| `78bc48a` | 11 | 70, 94, 97 | 967, 606, 500 | 12,517, 8,585, 10,093 |
+
+The first run overlapped a change of leader. The 6 s tail looked like the interval between routine queue scans, which `d9a25a1` removed. The second row
+includes that commit and is no better, on another seed and with a machine missing. The cause is not known.
+
+### A pause that did not finish
+
+In the first run with ten of 99 nodes killed, `cluster pause` followed their restart at once, and was still waiting after two minutes. Each
+restarted node had got its leadership back during the pause. A new leader appends an entry that the applied index did not count, so no replica of
+those ten shards took another snapshot. `cluster resume` and a second pause finished in 7 s, and the audit was clean. The second run waited for the
+preferred leaders before pausing, which avoids the defect. `f977b23` is the fix.
+
+### An empty disk
+
+Of the node's three shards, one installed a snapshot and led after 48 s. The other two applied their logs from the first entry, with the core saturated.
+The node was not ready after 126 s, and was after 204 s. It logged about 7,900 lines, nearly all for appends that it rejected while its log was busy.
+
+### Power loss, partitions and clock skew
+
+`fault-check --cluster cluster.json --seed 7140 --rate 500 --duration-seconds 600` at `d3b20ca`, on three virtual machines with the UTC clock and
+no spare. Their data was on a disk that drops unsynced writes at a power loss. Nodes were started again 5 to 8 s after each loss.
+
+| Fault | Longest wait |
+|---|---|
+| Power loss on one node, twice | 1.3 s, 1.2 s |
+| On two nodes, twice | 25 s, 27 s |
+| On all nodes, three times, the last during a partition | 30 s, 54 s, 44 s |
+| One node cut off for 20 s, both ways and then one way | 0.1 s, 1.3 s |
+| One clock 1 hour ahead and another 10 minutes behind, 45 s each, overlapping | Under 0.7 s |
+
+The client's 3.9 million assertions had no violation. The replay of the three disks matched its record, and their audit of 241,111 decisions was clean.
+When a majority restarts, about 15 to 20 s pass before a node serves, and the shards elect leaders up to 30 s after that.
+
+## Before the rewrite of the hot paths
+
+These were the published figures until the runs above. The hardware is the same.
+
+### Throughput on three cores
+
+Local and otherwise idle, at commit `977840f`, three runs. The runs are short, and cross no review, gate or slot boundary.
+
+```sh
+./gridmarket bench --nodes 3 --cores-per-node 1 --tls --devices 300000 --rate 60000 \
+  --warm-up-seconds 12 --duration-seconds 10 --seed 202 --output result.json
+```
+
+| Commands/s | Per core | p50, ms | p99, ms | Server CPU | Firm |
+|---|---|---|---|---|---|
+| 59,838 to 59,914 | 20,000 | 25 to 26 | 53, 53, 55 | 66 to 71% | 50.3% |
+
+### Targets
+
+| Measure | Target | Measured | Firm | Run |
+|---|---|---|---|---|
+| Commands/s per core at p99 ≤ 100 ms; 3 nodes, 1 million devices | 50,000 | No rate qualified. At 333, 667, 1,000 and 1,333 per core, p99 was 1,139, 807, 261 and 1,409 ms, and p50 25 to 37 ms | 48.0 to 48.5% | A |
+| 4 million devices at 40,000/s on 12 machines for 30 minutes | p99 ≤ 50 ms, p99.9 ≤ 200 ms, quotes ≤ 1 s old | Not sustained for one minute: 23,833/s, p99 43 s. Three of the four load hosts saw 2.2 to 3.2 s | 20.9% | B |
+| The same cluster at 400,000/s for 10 s | All decided, p99 ≤ 1 s, normal 2 s later | All decided, at 57,000/s; p99 85 s; 82,312 refusals; normal about 90 s later | 21.1% | C |
+| The same cluster, one machine lost | Back in 2 s, then p99 ≤ 100 ms | At 4,000/s, not at the peak: back in 1.4 s, then p99 61 ms in the median second and 377 ms in the worst | 22.5% | D |
+| A supply change reaches 2,000 feeders' quotes | p99 ≤ 1 s | p99 659 ms for 1,028 feeders at 4,000/s, and 721 ms for 1,290 when idle | | `bench probe supply` |
+| A queued order gets a sibling's headroom | p99 ≤ 2 s | p99 831 ms on the idle cluster; 1,507 ms with 4,000 devices on 3 VMs at 5,000/s | | `bench probe headroom` |
+| Memory per device replica | ≤ 500 bytes, flat over a week | 410 to 470 bytes of live heap, and 920 to 990 resident. The week is not measured | | `jcmd PID GC.run` |
+| Capacity per core at 99 machines against 3 | ≥ 80% | Not measured as a capacity. At about 400/s per core, the median second's p99 was 66 ms on 99 VMs; p99 was 60, 119, 175 and 354 ms on 3 | 21.1% | E, F |
+
+Each run is `tools/cluster_benchmark.sh` on VMs, [as described here](../docs/benchmark.md#several-machines), with these options:
+
+| Run | Servers, load hosts | `--devices` | `--seed` | `--rate` | `--warm-up-seconds`, `--duration-seconds` | Other |
+|---|---|---|---|---|---|---|
+| A | 3, 1 | 1000000 | 164 to 167 | 1000 to 4000 | 30, 60 | |
+| B | 12, 4 | 4000000 | 142 | 40000 | 10, 40 | |
+| C | 12, 4 | 4000000 | 146 | 4000 | 20, 240 | `--herd-seconds 10 --herd-factor 100 --herd-start-seconds 10` |
+| D | 12, 4 | 4000000 | 145 | 4000 | 20, 1440 | The clock starts at 18:15 |
+| E | 99, 11 | 4000000 | 144 | 40000 | 120, 240 | `--herd-seconds 10 --herd-start-seconds 60` |
+| F | 3, 1 | 100000 | 154 to 157 | 1200 | 70, 50 | |
+
+No figure in this section includes the [limit on queue scans](queue-scans.md). Run A used commit `ece76d0`.
+All other cluster figures are from builds before the present rank rules and
+[incremental clearing](parent-clearing.md), which booked less in advance. On such a build, run A had a p99 of 741, 1,044,
+377 and 590 ms with 21% firm.
+
+### A tenth of the load on 12 machines
+
+Run D: 24 minutes at 4,000/s, across snapshots, a slot boundary and the loss of a machine. One load host started 69 s late, so
+p99 over the whole run was 18 s. Over the last 22 minutes, p50 was 23 ms, p99 403 ms and p99.9 3.3 s, with 406 overload refusals.
+The oldest quote was 6.9 s old.
+
+| Stall | Worst second's p99 |
+|---|---|
+| One long price round, every five market minutes | 1.5 to 2.6 s |
+| The gate, two minutes before the slot | 8.5 s |
+| The slot boundary | 3.3 s |
+
+### The full load on 99 machines
+
+Run E. It had no overload refusal. Over the whole run p99 was 315 ms, p99.9 3.3 s, and the oldest quote 2.1 s old.
+
+| Phase | p99 by second |
+|---|---|
+| 40,000/s | 66 ms in the median second |
+| 400,000/s for 10 s | 252 to 1,581 ms; normal 3 s after it ended |
+| 10 nodes killed at once, in different cells | 1,638 ms at worst, and no command over 2.7 s; then 82 ms in the median second |
+
+### Other paths
+
+4 million devices on 12 nodes.
+
+| Path | Hardware | Time |
+|---|---|---|
+| Enrolling the devices and opening all markets | VM | 25 to 32 s |
+| Placing every device's first order | VM | 103 to 270 s, by load host |
+| One subscriber catching up on 4.9 million events | VM | 5.5 s |
+| Restarting a killed node, until `/readyz` | VM, idle | 10 s, 13 s |
+| The same with an empty disk | VM, idle | 20 s, 152 s |
+| One HTTPS command at a time, 500 times, through a node that had served none | VM, idle | p50 19 ms, p99 40 ms |
+
+The time until a restarted node has applied its whole log and leads again was not measured, except that it was under five minutes.
