@@ -108,10 +108,14 @@ public final class CheckScenario implements Scenario {
         return network;
     }
 
-    /** Lets every order book ahead, so that most decisions change a schedule. */
+    /**
+     * Lets every order book ahead, so that most decisions change a schedule. Gold has no holdback, so that a herd can
+     * buy a distant slot's whole allowance.
+     */
     @Override
     public MarketParameters getParameters() {
-        return MarketParameters.DEFAULTS.withValues(Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L));
+        return MarketParameters.DEFAULTS.withValues(
+                Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L, Parameter.GOLD_OPEN_PERMILLE.getKey(), 1000L));
     }
 
     @Override

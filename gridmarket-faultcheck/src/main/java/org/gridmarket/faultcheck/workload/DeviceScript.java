@@ -10,12 +10,15 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.faultcheck.history.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** Draws one device's commands. Its first command and its latest decided one are kept for repeats. */
 final class DeviceScript {
     private static final long MINUTE_MILLIS = 60_000;
     private static final int MAX_PENDING_COMMANDS = 4;
+    private static final long HERD_LEAD_MILLIS = 480 * MINUTE_MILLIS;
+    private static final int HERD_ENERGY_WH = 3000;
 
     private final Device device;
     private long lastSequence;
@@ -64,6 +67,9 @@ final class DeviceScript {
     }
 
     private static OrderTerms drawTerms(Side side, long marketMillis, int maxEnergyWh, Random random) {
+        if (side == Side.BUY && random.nextInt(3) == 0) {
+            return createHerdTerms(marketMillis, Math.min(maxEnergyWh, HERD_ENERGY_WH));
+        }
         long startMillis = marketMillis + (random.nextBoolean() ? 0 : random.nextInt(120) * MINUTE_MILLIS);
         return new OrderTerms(
                 side,
@@ -73,6 +79,22 @@ final class DeviceScript {
                 random.nextInt(2000, CheckScenario.DEVICE_WATTS),
                 ServiceLevel.values()[random.nextInt(ServiceLevel.values().length)],
                 random.nextInt(5) == 0 ? random.nextInt(20_000) : OrderTerms.NO_LIMIT_PRICE);
+    }
+
+    /**
+     * Buys one distant slot, which had no demand before. A cut-off feeder then sells allowance that its parent believes to
+     * be idle, so headroom that is granted twice becomes an overload.
+     */
+    private static OrderTerms createHerdTerms(long marketMillis, int energyWh) {
+        long startMillis = Slots.getStartMillis(marketMillis) + HERD_LEAD_MILLIS;
+        return new OrderTerms(
+                Side.BUY,
+                energyWh,
+                startMillis,
+                startMillis + Slots.LENGTH_MILLIS,
+                CheckScenario.DEVICE_WATTS,
+                ServiceLevel.GOLD,
+                OrderTerms.NO_LIMIT_PRICE);
     }
 
     synchronized void handleResult(Command command, CommandResult result) {
