@@ -30,7 +30,8 @@ import org.gridmarket.core.view.Quote;
  *
  * <p>Two markets cannot commit atomically. Flows that net against each other therefore change in turns, and no safe turn
  * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout is the
- * time for the largest limit to pass in such steps. With a step of 0 W, any progress would break a limit, so none is due.
+ * time for the largest limit to pass in such steps, provided that turns keep emitting events. With a step of 0 W,
+ * any progress would break a limit, so none is due.
  */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
@@ -70,13 +71,16 @@ final class ProgressChecker {
     void awaitProgress() {
         long timeoutSeconds = TIMEOUT_SECONDS;
         for (long seconds = 1; ; seconds++) {
+            int previousEventCount = grid.getEvents().size();
             grid.runTicks(1000 / MarketShard.TICK_MILLIS);
             violations.clear();
             checkChanges();
             checkOrders();
-            for (Violation violation : violations) {
-                timeoutSeconds = Math.max(
-                        timeoutSeconds, Math.min(seconds + SETTLING_SECONDS, violation.computeTimeoutSeconds()));
+            if (grid.getEvents().size() > previousEventCount) {
+                for (Violation violation : violations) {
+                    timeoutSeconds = Math.max(
+                            timeoutSeconds, Math.min(seconds + SETTLING_SECONDS, violation.computeTimeoutSeconds()));
+                }
             }
             if (violations.isEmpty() || seconds >= timeoutSeconds) {
                 violations.forEach(
@@ -153,15 +157,17 @@ final class ProgressChecker {
 
     private long computeConfirmedCapacityWatts(NodeModel node, int slot, Direction direction) {
         MarketDetail.Slot detail = getSlot(node.getId(), slot);
-        return node.mayHaveConfirmedPendingChange()
-                ? detail.getFlow(direction).capacityWatts()
-                : node.computeLowestCapacityWatts(
+        return node.computeLowestCapacityWatts(
                         Math.max(detail.startMillis(), grid.getMarketMillis()),
                         detail.startMillis() + grid.getSlotMillis(),
-                        direction);
+                        direction)
+                - node.sumConfirmableBaseWatts(detail.startMillis(), direction);
     }
 
-    /** Returns the smallest turn of trades that idles usable headroom. Trades also wait for the slot's curtailments, which reserve headroom. */
+    /**
+     * Returns the smallest turn of trades that idles usable headroom. Trades also wait for the slot's curtailments, which
+     * reserve headroom.
+     */
     private long computeTradeStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> grid.getMarket(id).childIds().size() > 1)
