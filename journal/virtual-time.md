@@ -88,3 +88,6 @@ start about 1 s and the result files about 2 s.
 
 `orders.csv` is still read twice, so that a malformed last row is refused before the run and not after it. In a profile at
 scale 0.025, both passes together take 3%, the markets 84% and the statistics 5%.
+
+At full size, on d9a25a1 with its faster markets, two runs took 380 and 285 s, with 1,619 and 1,577 s of CPU. Other work took 45%
+and 22% of their 8 cores. No run had the cores to itself.
