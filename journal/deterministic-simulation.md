@@ -112,7 +112,13 @@ impossibility, but only 1 of the 61 had no safe step.
 The first fix for bug 28 **overloaded a node** in 5 of 20,000 seeds: the excess check ran only after a capacity had fallen, so
 a grant of retained capacity went unnoticed and the change became effective. The simulation found it before it was committed.
 
-One seed in 16 now adds idle markets, so that reviews are staggered, and one in 16 adds a long queue.
+One seed in 16 now adds idle markets, so that reviews are staggered, and one in 16 adds a long queue. Bug 29 had a third cause:
+with no excess left, each request for headroom still ordered a cut that raised the opposite request. A raised floor now
+curtails only while some market has an excess.
+
+On d9a25a1, the fresh seeds 1,000,001 to 1,100,000 had no safety violation, and two ended with no safe step. Seed 1022386
+**failed** and is open. Ahead of the gate, a cancelled buy was released in shrinking steps (167, 35, 8 and 2 W) and kept its last
+1 W, while a sibling held 2,321 W unused. The likely cause is that the parent shares that headroom in proportion, and rounds down.
 
 ### What no engine can do
 
