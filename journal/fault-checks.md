@@ -100,6 +100,37 @@ The reviewer was a model that had written none of them.
 its old term, for a newly elected leader. With that node made the leader first, both cases failed. The test now requires that
 no other term has a leader, that the node's term is unchanged, and that it steps down.
 
+## Review of the rejoin test and the progress check
+
+The reviewer was a model that had written none of the changes.
+
+| Change | Finding |
+|---|---|
+| `RejoinTest`, above | As strict. Any election raises the term, which the test forbids twice |
+| The timeout below a 500 W step covers 30 kW | Twice as long, and right: the first could not be met at 1.75 s a turn |
+| The step is taken over the whole slot, and at any node with two children | **Weaker**: one slow node let any market stall for up to 600 s. A timeout now extends only to 10 s after the last event |
+| A node that may have confirmed a change counts with the market's own capacity | **Weaker**: with retained capacity removed from the engine, seeds 59 and 679 stalled and passed. The check now subtracts only the forecasts that an ancestor may have confirmed, and both fail |
+| `TickSchedulingTest` allows 7 ticks, not 4 | Looser by design: the routine scan budget was halved, so 20,000 queued orders react 0.75 s later |
+
+With both repairs, seeds 1 to 100,000 on the engine of `d9a25a1` had no safety violation. Twelve needed 61 to 153 s, and three
+had no safe step. **Four failed**, each with a change that stays pending:
+
+| Seeds | Under the weaker check | State |
+|---|---|---|
+| 23317, 77356 | Failed too | An excess of 2 W and of 240 W at the root |
+| 23150, 57998 | Passed | A node's capacity rose while a pending forecast held it below zero, so it retained nothing for that forecast's curtailment |
+
+## A planted bug that went unnoticed
+
+At `78bc48a`, ten cuts did not reveal the regrant before release. The workload saturated every slot that it touched, so a cut-off
+feeder had almost no unsold allowance for its parent to grant twice.
+
+| Workload | Seeds that caught it | Overload |
+|---|---|---|
+| As it was | 0 of 1 | |
+| No holdback for gold | 1 of 2, in the audit | 0.2% in its first example |
+| That, and a herd of gold buys in each new slot eight hours ahead | 3 of 3, in the clients' samples, after 23 to 51 s | At least 0.4% to 4.4% |
+
 ## Review of the planted bugs' expectations
 
 Two lists in `tools/plant_faults.py` were widened after a run. A model that had not written them found both additions right
