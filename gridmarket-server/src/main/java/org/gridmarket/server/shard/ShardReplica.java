@@ -31,8 +31,8 @@ public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SLOW_ENTRY_MILLIS = 500;
 
-    /** About half a second under load, which a follower applies well within one election timeout. */
-    private static final long MAX_BACKGROUND_LAG_ENTRIES = 16;
+    /** More than a snapshot delays a busy follower, and about half a second of its CPU time; see journal/order-path.md. */
+    private static final long MAX_BACKGROUND_LAG_ENTRIES = 100;
 
     private final int shardId;
     private final ShardDirectory directory;
