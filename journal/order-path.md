@@ -84,8 +84,20 @@ quarter of the interval. Simultaneous proposals were expected to share warm cach
 
 Followers and snapshots run at nice 10. In the first design (`9d50bcd`), a lagging follower applied its next entry at the normal priority.
 That cannot help a thread that is inside a long entry: on a saturated node, one entry took 28 s. Now the leader
-drops to the followers' priority while any of them lags by 16 entries. Alternating that limit with 60 every 30 s gave a p99 of 50.2
-against 49.4 ms, so it stays.
+drops to the followers' priority while any of them lags. Alternating a limit of 16 entries with 60 every 30 s gave a p99 of 50.2
+against 49.4 ms at 10,000 commands/s per cell, so 16 stayed at first.
+
+That was wrong near capacity. At 90,000/s the median second had a p99 near 45 ms, but bursts of several seconds reached 400 to 800 ms.
+A snapshot competes with the followers, they fall 16 entries behind, and the leader loses its priority. Three pinned cores, a million devices,
+seed 304, 35 s after 30 s of warm-up, alternating runs:
+
+| Setting | p99, ms |
+|---|---|
+| A limit of 16 entries | 287, 46, 725 |
+| A limit of 100 entries (chosen) | 60, 52, 52 |
+| 16 entries, and no snapshots by apply time | 57, 50, 49 |
+
+The last row would make a restart replay for minutes.
 
 ## Snapshots
 
