@@ -172,3 +172,22 @@ read and once as a reissued version.
 | 207 | The same, with the snapshot trigger in CPU time | 7 | `--moves` | 58 | Passed |
 | 208 | `8ddb69c` | 7 | | 60 | Passed |
 | 209 | `8ddb69c` | 7 | `--moves --tls` | 58 | Passed |
+
+On eight shared cores, the seven kinds of leader fault in seed 204 took at most 1.77 s, and a kill at most 1.23 s. In seeds 206 to
+209, faults that left a majority took up to 5.65 s on cold JVMs, and up to 12.46 s for a market that moved while the other cell
+had no majority. In seeds 206 and 207, `overlapping` took up to 23.79 s.
+
+## Seeds 401 to 426
+
+Each run has 60 faults on seven nodes. Seeds 401 to 407 shared their cores with builds and simulations, at load averages up to
+110. A paused leader then cost up to 3.9 s.
+
+| Seeds | Build | Options | Faults | Result |
+|---|---|---|---|---|
+| 401 | `d9a25a1` | | 45 | **Failed** `RECOVERY` |
+| 402 to 407 | `d9a25a1` | Three with `--moves`, two with `--tls`, one with `--clock-speed 1` | 360 | Passed |
+| 401, 411 to 414, 416 | `1e9b129`, with the fix and the herd | Two with `--moves`, two with `--tls`, one with `--clock-speed 1` | 360 | Passed |
+| 417 to 419, 421 to 426 | `dc927e7` | [As listed](../docs/promises.md#faults) | 540 | Passed |
+
+In seed 401 a backup started while `overlapping` left the other cell without a leader. It gave up after 10 s, although it would
+have retried a restarted source for five minutes. It now waits as long for a leader, which `ClusterBackupTest` checks.
