@@ -103,7 +103,8 @@ A full collection was expected after 20 minutes, and none ran. The tail grew any
 minutes 20 to 25, before the gate. Places outnumber cancels, so the book nearly doubled meanwhile; no profile was taken to confirm that as the cause.
 At the gate, one entry took 0.6 to 2.4 s on each replica that logged it, with three replicas sharing a core. A short run sees neither effect.
 
-The run was meant to cross the slot boundary, but the book filled sooner than expected, and it ended about 1 s too early.
+The run was meant to cross the slot boundary, but the book filled sooner than expected, and it ended about 1 s too early. A run of 80 s across the
+boundary, on the same machines, had a p99 of 177 ms and a maximum of 1.7 s, with 49.9% firm.
 
 ### Headroom
 
@@ -123,6 +124,25 @@ In the first run with ten of 99 nodes killed, `cluster pause` followed their res
 restarted node had got its leadership back during the pause. A new leader appends an entry that the applied index did not count, so no replica of
 those ten shards took another snapshot. `cluster resume` and a second pause finished in 7 s, and the audit was clean. The second run waited for the
 preferred leaders before pausing, which avoids the defect. `f977b23` is the fix.
+
+### A thousand machines
+
+969 servers, 30 load hosts and one audit host, once. Trading was faster than on 99 servers: p50 13 ms, p99 36 ms and p99.9 46 ms over the whole run,
+herd and kills included. Every failure was in a step in which one node or host talks to all nodes.
+
+| Step | Result |
+|---|---|
+| `bench` loads the scenario | A call timed out after 30 s. Two nodes of the control cell were saturated, and its shards held elections |
+| Again, through the last node | That machine's network lost its links to about 800 peers, so it reported them unreachable. Stopped after two minutes |
+| Again, through a node of the control cell | `SetParameters` timed out after 30 s |
+| A throwaway program checked that the scenario's parameters equal the cluster's, called `BeginLoad`, and then `ScenarioLoader.loadInto` with a 3-minute timeout and slower polling | Loaded in 33 s. The books filled in 9 s |
+| `cluster pause`, once the preferred leaders were back | 5 s |
+| `cluster backup` | Timed out connecting. The first node's machine had lost its links to many peers, the backup's host among them, but not to its own cell |
+| Again, with that node stopped | 34 s |
+| `audit` on 8 cores | No result |
+
+`SetParameters` makes one node send `Configure` to every shard, even if no value changes. The likely cost is a new TLS connection to each node from
+one core; no profile was taken. The rehearsal on 99 machines did not show it. Status requests also fan out from one node, and the loader repeats them every 100 ms.
 
 ### An empty disk
 
