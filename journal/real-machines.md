@@ -139,7 +139,7 @@ herd and kills included. Every failure was in a step in which one node or host t
 | `cluster pause`, once the preferred leaders were back | 5 s |
 | `cluster backup` | Timed out connecting. The first node's machine had lost its links to many peers, the backup's host among them, but not to its own cell |
 | Again, with that node stopped | 34 s |
-| `audit` on 8 cores | No result |
+| `audit` on 8 cores | Clean, in 478 s. It had as many decisions as the run on 99 servers in 9.5 times the entries, and kept 3.6 cores busy |
 
 `SetParameters` makes one node send `Configure` to every shard, even if no value changes. The likely cost is a new TLS connection to each node from
 one core; no profile was taken. The rehearsal on 99 machines did not show it. Status requests also fan out from one node, and the loader repeats them every 100 ms.
