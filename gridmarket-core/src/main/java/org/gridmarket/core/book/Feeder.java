@@ -113,6 +113,9 @@ public final class Feeder implements Allocator {
     }
 
     private void recordBoundaryChange(int row) {
+        if (book.offers.isReopening(row)) {
+            book.queueTimer.request(Urgency.PROMPT);
+        }
         curtailer.checkRow(row);
 
         book.markRowChanged(row);

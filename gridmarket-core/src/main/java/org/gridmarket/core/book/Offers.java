@@ -161,7 +161,9 @@ final class Offers {
 
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
     private Urgency computeUrgency(int row, int openLevelCount, int oldOpenLevelCount) {
-        long headroomPercent = getHeadroom(row, openLevelCount - 1) * 100 / Math.max(1, boundary.getTradingLimit(row));
+        long headroomPercent = getHeadroom(row, Math.min(oldOpenLevelCount, openLevelCount - 1))
+                * 100
+                / Math.max(1, boundary.getTradingLimit(row));
         boolean prompt = horizon.hasReachedGate(Horizon.toSlot(row))
                 ? headroomPercent >= MAX_IDLE_PERCENT_AT_GATE
                 : headroomPercent >= MAX_IDLE_PERCENT && openLevelCount > oldOpenLevelCount;
@@ -181,6 +183,11 @@ final class Offers {
     void markImproved(int firstSlot, int endSlot, Urgency urgency) {
         queueTimer.request(urgency);
         improvedRows.set(firstSlot * Horizon.ROWS_PER_SLOT, endSlot * Horizon.ROWS_PER_SLOT);
+    }
+
+    /** Returns whether the next pass over the queue will open {@code row} to another service level. */
+    boolean isReopening(int row) {
+        return improvedRows.get(row) && countOpenLevels(row) > (states[row] & OPEN_LEVEL_COUNT);
     }
 
     /** Reopens the improved rows for a pass over the queue, and returns those that some level can book. */

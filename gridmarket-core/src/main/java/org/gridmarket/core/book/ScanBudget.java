@@ -11,6 +11,7 @@ final class ScanBudget {
 
     private long remainingOrderCount;
     private long reservedOrderCount;
+    private boolean exempt;
 
     /** The budget follows market time, so that a fast simulation allocates as well as a real-time market. */
     void renew(int marketCount, long marketMillisSinceLastTick) {
@@ -21,12 +22,12 @@ final class ScanBudget {
     }
 
     void consume(int orderCount) {
-        remainingOrderCount -= orderCount;
+        remainingOrderCount -= exempt ? 0 : orderCount;
     }
 
-    /** Routine scans leave most of the budget to the others. */
-    boolean allows(Urgency urgency) {
-        return urgency == Urgency.IMMEDIATE
-                || remainingOrderCount > (urgency == Urgency.ROUTINE ? reservedOrderCount : 0);
+    /** Returns whether a scan may start. Routine scans leave most of the budget to prompt ones, and immediate ones use none. */
+    boolean tryStart(Urgency urgency) {
+        exempt = urgency == Urgency.IMMEDIATE;
+        return exempt || remainingOrderCount > (urgency == Urgency.ROUTINE ? reservedOrderCount : 0);
     }
 }

@@ -39,7 +39,7 @@ final class ScanTimer {
     /** Returns whether the scan is due and {@code budget} allows it, and if so counts it as run. */
     boolean tryStart(Book book, ScanBudget budget) {
         ShardClock clock = book.horizon.getClock();
-        if (clock.getMarketMillis() < getDueMillis(book) || !budget.allows(urgency)) {
+        if (clock.getMarketMillis() < getDueMillis(book) || !budget.tryStart(urgency)) {
             return false;
         }
         urgency = Urgency.NONE;
