@@ -86,8 +86,8 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void beginLoad(BeginLoadRequest request, StreamObserver<Load> observer) {
         runOperatorCall(observer, markets -> {
-            ControlView placed = proposer.updateState(
-                    view -> ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash()));
+            ControlView placed = proposer.updateState(view -> ControlChanges.beginLoad(
+                    view, request.getMarketsList(), request.getParametersMap(), request.getScenarioHash()));
             return placed.getState().getLoad();
         });
     }

@@ -20,7 +20,6 @@ import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
-import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
 import org.gridmarket.server.control.MarketDefinitions;
@@ -50,13 +49,7 @@ public final class ScenarioLoader {
      * when every market that has supply quotes. A cluster that already holds the scenario is left as it is.
      */
     public void loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
-        Load.Phase phase = monitor.awaitHealthy().getLoad().getPhase();
-        if (phase == Load.Phase.EMPTY) {
-            Parameters parameters = Parameters.newBuilder()
-                    .putAllValues(scenario.getParameters().toMap())
-                    .build();
-            Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
-        }
+        monitor.awaitHealthy();
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
@@ -96,7 +89,9 @@ public final class ScenarioLoader {
     }
 
     private BeginLoadRequest createBeginRequest() {
-        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder().setScenarioHash(scenarioHash);
+        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder()
+                .setScenarioHash(scenarioHash)
+                .putAllParameters(scenario.getParameters().toMap());
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             request.addMarkets(MarketDefinitions.fromNode(node, deviceCountsByFeederId.getOrDefault(node.id(), 0)));
         }

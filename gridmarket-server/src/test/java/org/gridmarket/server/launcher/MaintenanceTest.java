@@ -196,6 +196,29 @@ class MaintenanceTest {
     }
 
     @Test
+    void pauseFinishesAfterAnElection() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.pauseCluster();
+            long indexSum = sumSnapshotIndexes(maintenance);
+            cluster.stopNode("node-1");
+
+            awaitCondition().until(() -> sumSnapshotIndexes(maintenance) > indexSum);
+            cluster.startNode("node-1");
+            awaitCondition().until(() -> maintenance.readStatus().getNodes(0).getServing());
+            maintenance.pauseCluster();
+        }
+    }
+
+    private static long sumSnapshotIndexes(ClusterMaintenance maintenance) throws Exception {
+        return maintenance.readStatus().getNodes(1).getReplicasList().stream()
+                .filter(report -> report.getShardId() != 0)
+                .mapToLong(report -> report.getSnapshotIndex())
+                .sum();
+    }
+
+    @Test
     void backupStartsAgainWheneverItsSourceLosesTheExport() throws Exception {
         AtomicInteger remainingLossCount = new AtomicInteger(4);
         try (LocalCluster cluster =
