@@ -20,8 +20,7 @@ The throttle runs on market time, so a fast simulation is not slowed by it. On `
 were 90.70% without it and 90.74% with it. A sale above the parent's target bypasses it, so that a derating is not delayed.
 Its cost is that a feeder with hundreds of queued orders reports further demand some seconds late.
 
-Huge pages stay off on nodes because of their first-touch pauses ([node process](node-process.md)). Their gain shows that a
-command waits for memory, not for arithmetic: finding the device is 31% of it.
+The gain from huge pages showed that a command waits for memory: see [the cost of a command](command-cost.md).
 
 ## On a cluster
 
@@ -40,10 +39,44 @@ No run had a violation.
 Flat tables were expected to give about 1 µs per command, as in the roofline study. That study had one array. A command
 here follows a dozen objects for its feeder, each another cache and TLB miss.
 
+## Bounding a tick
+
+With the throttle, ticks still took over a third of a core for a million devices, and a review was one tick of 0.8 to 1.6 s.
+`EngineBenchmark`, single runs on a busy machine, each row on top of the last:
+
+| Change | Ticks at 10,000/s, % of a core | At 150,000/s |
+|---|---|---|
+| The throttle alone | 35 (at 30,000/s) | 49 |
+| Staggered reviews; a feeder sleeps until its scan is due; urgent slots bypass the throttle | 36 | 125 |
+| Urgencies and a budget per tick; a lazy heap for the queue; difference arrays for demand | 20 | 28 |
+| Small headroom and known releases are routine; a parent clears 3 drifted rows a tick, not 10 | 14 | 27 |
+| A lower price is routine | 15 | 28 |
+| New rank rules and [a new layout](command-cost.md) | 16 | 25 |
+| Scans prefetch their tables; ranks are sorted only as far as needed; a budget of 32, not 48 | 10 | 18 |
+| Routine scans get an eighth of the budget, not a third; one drifted row a tick (side by side: 15 and 19 before) | 11 | 18 |
+
+A sixth was kept. On an idle machine, alternating `f6009f8` with `1499d1e`, the longest tick of a review fell from 482, 738 and 746 ms to
+46, 50 and 47 ms. Ticks at 10,000/s fell from 16 to 19% of a core to 8 to 10%. Firm energy differed by under 0.1%.
+
+The second row was a wrong guess: "urgent" included any release in a home with another queued order, which is a common command.
+Counting the causes of each scan was more useful than the profile. Two other faults came from assuming that market time always
+advances: under a leader with a lagging clock, intervals never ended and staggered reviews never ran.
+
+## A sibling's headroom
+
+On twelve machines the probe's p99 was 6 to 12 s. The same probe against one shard of 400,000 devices, 100 orders:
+
+| Change | Slowest during a review, s | Slowest just after 60 s of load, s | Orders that gained nothing after load |
+|---|---|---|---|
+| No fixed interval for routine scans; reviews use no budget | 6.6 | 7.5, the order's lifetime | 27 |
+| Urgency from the best service level that reopens, not the worst | 6.1 | 7.5 | 3 |
+| Every grant that reopens a row is prompt | 1.25 | 5.4 | 0 |
+
+Each of the two changes in the first row was expected to be the fix. Ticks cost no more afterwards. The tail after load remains; the
+likely cause is a step that waits behind routine scans.
+
 ## Not tried
 
-- Keep queued demand per slot incrementally, so that no rebuild reads the queue.
-- Give a tick a work budget. Every feeder reviews in the same tick, which takes 1 to 2 s at full size, and up to 4.5 s at
-  the gate.
-- Look up a batch's devices together, and apply it feeder by feeder.
-- Use huge pages with a heap that is touched at start.
+- Keep queued demand per slot incrementally. Ranked slots and limit prices would still need a scan.
+- Close slots over several ticks. All markets close in one entry, which took 0.46 s for a million devices.
+- Limit the fills of one pass. The budget counts orders read, and the gate still stalls a virtual machine for up to 2.4 s.

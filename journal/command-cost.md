@@ -1,0 +1,46 @@
+# The cost of a command
+
+## Problem
+
+With a million devices, a command took 10 µs in the markets on a busy machine, and 6 µs on an idle one. The target leaves about 3.
+The profile was flat, with a fifth of it in `Table.get`.
+
+## The limits
+
+Random reads of a 512 MB array on the busy machine:
+
+| Access | ns per cache line |
+|---|---|
+| Each read depends on the last | 600, or 300 with huge pages |
+| Independent reads | 22 |
+
+A command read about 110 lines: 67 for its feeder's objects and 43 of data. With the same commands confined to 500 devices at a time, so that
+nearly all reads hit the cache, it took 2.6 µs. That is the floor for this matching logic.
+
+## Each change
+
+`EngineBenchmark` at 150,000 commands/s, single runs on the busy machine, where equal runs differ by up to 20%:
+
+| Change | Before, µs | After, µs |
+|---|---|---|
+| Prefetch 32 commands' state in passes | 10.4 | 6.3 |
+| One table for a slot's boundary, position and price; short ids inside their rows; dense offers; a flat list of each feeder's objects | 7.5 | 5.7 |
+| A cached trading limit, and fewer divisions | 4.4 | 3.9 |
+| Sort each 25 ms entry by feeder (not kept) | 4.0 | 4.0 |
+| The same with 50 ms entries (not kept) | 4.0 | 3.6 |
+
+The first two together, on an idle machine and alternating `f6009f8` with `1499d1e`: 6.3, 5.3 and 5.9 µs became 3.3, 4.4 and 4.0 µs. With the
+[cheaper ticks](queue-scans.md) and the [order path](order-path.md) of that commit, three pinned nodes offered 120,000 commands/s decided 114,000 to
+120,000, against 64,000 to 72,000. The third change is within the noise.
+
+## Wrong guesses
+
+- That one pass could walk a feeder's whole object tree, because its loads are independent between commands. It ran at about 90 ns a
+  line. Probably the instructions that wait for a miss fill the processor's scheduler, so only two commands overlap. A flat array of the objects needs
+  three instructions per miss, and cut the prefetch by a quarter.
+- That grouping commands by feeder would help. An entry has about as many commands as the shard has feeders.
+
+## Not tried
+
+- One array for all of a shard's feeders, with no object per feeder. It would remove about 35 lines, but a snapshot or a move would no longer copy whole arrays.
+- Followers that apply the leader's results instead of deciding again. Replicas would no longer check each other.
