@@ -96,6 +96,12 @@ public record ClusterBackup(Path directory) {
                     throw new ClusterException(
                             "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
                 }
+            } catch (IOException | RuntimeException exception) {
+                // An audit of part of the shards could pass, so no partial backup may remain.
+                if (Files.exists(directory)) {
+                    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+                }
+                throw exception;
             }
         }
     }

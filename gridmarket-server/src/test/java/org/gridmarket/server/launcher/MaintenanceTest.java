@@ -11,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall;
 import io.grpc.MethodDescriptor;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -206,8 +207,11 @@ class MaintenanceTest {
 
             awaitCondition().until(() -> sumSnapshotIndexes(maintenance) > indexSum);
             cluster.startNode("node-1");
-            awaitCondition().until(() -> maintenance.readStatus().getNodes(0).getServing());
-            maintenance.pauseCluster();
+            // A pause is refused until the node has caught up.
+            awaitCondition()
+                    .ignoreExceptionsMatching(
+                            exception -> String.valueOf(exception.getMessage()).contains("cannot pause while"))
+                    .untilAsserted(maintenance::pauseCluster);
         }
     }
 
@@ -216,6 +220,24 @@ class MaintenanceTest {
                 .filter(report -> report.getShardId() != 0)
                 .mapToLong(report -> report.getSnapshotIndex())
                 .sum();
+    }
+
+    @Test
+    void failedBackupLeavesNoDirectory() throws Exception {
+        Path backup = directory.resolve("backup");
+        ClientInterceptor interceptor = createInterceptor(request -> {
+            if (request.hasReadExport()) {
+                backup.resolve("control-state.bin/conflict").toFile().mkdirs();
+            }
+        });
+        try (LocalCluster cluster =
+                        InProcessCluster.start(directory.resolve("cluster"), 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                        .withChannelCustomizer(channel -> channel.intercept(interceptor)))) {
+            assertThatThrownBy(() -> new ClusterBackup(backup).writeBackup(new ClusterMaintenance(client)))
+                    .isInstanceOf(IOException.class);
+        }
+        assertThat(backup).doesNotExist();
     }
 
     @Test
