@@ -133,11 +133,28 @@ class DashboardTest {
             browser.clickElement("#market a[href*='direction=import']");
             browser.waitForText("#market", "Import by slot");
         } finally {
-            setBaseLoad(0);
-            Browser.retryUntilPassing(
-                    () -> assertThat(client.getQueries().getMarket("gsp").join().slots())
-                            .allMatch(slot -> slot.baseLoadWatts() == 0));
+            resetBaseLoad();
         }
+    }
+
+    @Test
+    void openMarketSwitchesToExportChartWhenExportStarts() {
+        openAsOperator();
+        browser.clickElement("#congestion a[href='#market=south-1']");
+        browser.waitForText("#market", "south-1 Feeder", "Import by slot");
+        setBaseLoad(-50_000);
+        try {
+            browser.waitForText("#market", "Export by slot");
+        } finally {
+            resetBaseLoad();
+        }
+    }
+
+    private static void resetBaseLoad() {
+        setBaseLoad(0);
+        Browser.retryUntilPassing(
+                () -> assertThat(client.getQueries().getMarket("gsp").join().slots())
+                        .allMatch(slot -> slot.baseLoadWatts() == 0));
     }
 
     private static void setBaseLoad(long watts) {

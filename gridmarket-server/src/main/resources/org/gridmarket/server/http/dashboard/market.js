@@ -24,6 +24,8 @@ import { formatLink } from "./route.js";
 
 const CHILD_COUNT = 5;
 const DEVICE_PAGE_SIZE = 24;
+/** The ratio of peak loadings above which an open market changes direction. It prevents flapping near a tie. */
+const DIRECTION_CHANGE_RATIO = 1.1;
 
 /** @type {{ marketId: string, direction: Direction } | undefined} */
 let defaultView;
@@ -54,7 +56,7 @@ export async function loadMarket(route, caller) {
 }
 
 /**
- * Returns the route's direction, or else the one with the higher peak loading when the market was opened.
+ * Returns the route's direction, or else the one with the higher peak loading.
  * @param {Route} route
  * @param {MarketDetail} market
  * @returns {Direction}
@@ -63,17 +65,27 @@ function selectDirection(route, { marketId, slots }) {
   if (route.direction === "import" || route.direction === "export") {
     return route.direction;
   }
-  if (defaultView?.marketId !== marketId) {
-    const importLoadings = slots.map(
-      ({ baseLoadKw, importFlow: flow }) => (flow.positionKw + baseLoadKw) / flow.limitKw,
-    );
-    const exportLoadings = slots.map(
-      ({ baseLoadKw, exportFlow: flow }) => (flow.positionKw - baseLoadKw) / flow.limitKw,
-    );
-    const isExport = Math.max(...exportLoadings) > Math.max(...importLoadings);
-    defaultView = { marketId, direction: isExport ? "export" : "import" };
+  const importPeak = calculatePeakLoading(slots, "import");
+  const exportPeak = calculatePeakLoading(slots, "export");
+  const isNearTie = Math.max(importPeak, exportPeak) <= DIRECTION_CHANGE_RATIO * Math.min(importPeak, exportPeak);
+  if (defaultView?.marketId !== marketId || !isNearTie) {
+    defaultView = { marketId, direction: exportPeak > importPeak ? "export" : "import" };
   }
   return defaultView.direction;
+}
+
+/**
+ * Returns the highest ratio of flow to limit in `direction`, or 0 if no slot has a flow in it.
+ * @param {MarketDetail["slots"]} slots
+ * @param {Direction} direction
+ */
+function calculatePeakLoading(slots, direction) {
+  const loadings = slots.map((slot) => {
+    const { positionKw, limitKw } = slot[`${direction}Flow`];
+    const flowKw = positionKw + (direction === "import" ? slot.baseLoadKw : -slot.baseLoadKw);
+    return flowKw > 0 ? flowKw / limitKw : 0;
+  });
+  return Math.max(0, ...loadings);
 }
 
 /**
