@@ -23,10 +23,11 @@ public final class ShardServices {
     private ShardServices() {}
 
     /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
-    public static List<ServerServiceDefinition> create(ShardHost host, EnrolmentGuard enrolmentGuard) {
+    public static List<ServerServiceDefinition> create(
+            ShardHost host, EnrolmentGuard enrolmentGuard, CallerRates rates) {
         QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT));
         return Stream.of(
-                        new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT))
+                        new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT), rates)
                                 .bindService(),
                         new QueryService(queries).bindService(),
                         new OperationService(host, enrolmentGuard).bindService())

@@ -18,13 +18,15 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
     private final ShardHost host;
     private final Caller caller;
     private final TradeSender sender;
+    private final CallerRates rates;
     private @Nullable ShardLeader leader;
     private boolean discardsRequests;
 
-    TradeReceiver(ShardHost host, Caller caller, TradeSender sender) {
+    TradeReceiver(ShardHost host, Caller caller, TradeSender sender, CallerRates rates) {
         this.host = host;
         this.caller = caller;
         this.sender = sender;
+        this.rates = rates;
     }
 
     @Override
@@ -87,8 +89,10 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
             }
         });
         sender.expectReply();
-        if (sender.isMemoryExhausted()
+        if (!rates.admitBatch(caller, commandCount)
+                || sender.isMemoryExhausted()
                 || !shardLeader.offerCommands(caller.name(), scopedBatch, commandCount, future)) {
+            shardLeader.countRefusal(commandCount);
             sender.addReply(new Reply(batchId, null));
         }
     }

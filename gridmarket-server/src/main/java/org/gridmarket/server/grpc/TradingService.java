@@ -35,10 +35,12 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     private final ShardHost host;
     private final QueryRunner runner;
     private final StreamResources resources;
+    private final CallerRates rates;
 
-    TradingService(ShardHost host, QueryRunner runner, Executor streamExecutor) {
+    TradingService(ShardHost host, QueryRunner runner, Executor streamExecutor, CallerRates rates) {
         this.host = host;
         this.runner = runner;
+        this.rates = rates;
         this.resources = new StreamResources(
                 streamExecutor,
                 new CallerCounter(MAX_STREAMS_PER_CALLER),
@@ -48,8 +50,8 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     @Override
     public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
         Caller caller = Caller.getCurrent();
-        return new TradeReceiver(
-                host, caller, new TradeSender((ServerCallStreamObserver<TradeResponse>) observer, caller, resources));
+        TradeSender sender = new TradeSender((ServerCallStreamObserver<TradeResponse>) observer, caller, resources);
+        return new TradeReceiver(host, caller, sender, rates);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.server.limits.RateLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +29,18 @@ final class Dispatcher implements AutoCloseable {
 
     private final Router router;
     private final HttpLimits limits;
-    private final RateLimiter rateLimiter;
+    private final RateLimiter<InetAddress> rateLimiter;
     private final ExecutorService worker = Executors.newSingleThreadExecutor(new DefaultThreadFactory("http", true));
 
     Dispatcher(Router router, HttpLimits limits) {
         this.router = router;
         this.limits = limits;
-        this.rateLimiter = new RateLimiter(limits.maxRequestsPerSecond());
+        this.rateLimiter = new RateLimiter<>(limits.maxRequestsPerSecond());
     }
 
     /** Returns the response with its fixed body already encoded. The future never fails. */
     CompletableFuture<Response> dispatch(InetAddress remoteAddress, HttpRequest head, byte[] body) {
-        if (!rateLimiter.tryAcquire(remoteAddress, System.nanoTime())) {
+        if (!rateLimiter.tryAcquire(remoteAddress, 1, System.nanoTime())) {
             String message = "request rate exceeds " + limits.maxRequestsPerSecond() + " per second";
             return CompletableFuture.completedFuture(
                     new HttpException(HttpResponseStatus.TOO_MANY_REQUESTS, "rate_limited", message).toResponse());

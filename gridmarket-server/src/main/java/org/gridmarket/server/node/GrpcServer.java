@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class GrpcServer implements AutoCloseable {
             EventLoopGroup eventLoops,
             @Nullable NodeTls tls,
             ServerInterceptor authentication,
+            CallerRates rates,
             List<ServerServiceDefinition> services)
             throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
@@ -46,6 +48,8 @@ final class GrpcServer implements AutoCloseable {
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
+                // The last interceptor runs first.
+                .intercept(rates)
                 .intercept(authentication)
                 .addServices(services);
         if (tls != null) {

@@ -30,6 +30,7 @@ import org.gridmarket.server.control.ControlPlane;
 import org.gridmarket.server.control.ControlService;
 import org.gridmarket.server.control.MemberAddresses;
 import org.gridmarket.server.control.RoutingService;
+import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpLimits;
@@ -137,8 +138,9 @@ public final class Node {
     private void startGrpcServer(
             ControlCache cache, ControlPlane control, NodeRequests nodeRequests, ShardHost shards, GridClient client)
             throws IOException {
+        CallerRates rates = new CallerRates();
         List<ServerServiceDefinition> services =
-                new ArrayList<>(ShardServices.create(shards, nodeRequests.getEnrolmentGuard()));
+                new ArrayList<>(ShardServices.create(shards, nodeRequests.getEnrolmentGuard(), rates));
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());
@@ -149,6 +151,7 @@ public final class Node {
                 eventLoops,
                 tls,
                 new TokenInterceptor(() -> cache.getView().getCallersBySecretHash()),
+                rates,
                 services));
     }
 

@@ -68,11 +68,12 @@ public final class ShardLeader {
      */
     public boolean offerCommands(
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
-        boolean admitted = sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
-        if (!admitted) {
-            refusedCommandCount.add(commandCount);
-        }
-        return admitted;
+        return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
+    }
+
+    /** Counts a batch that was answered with a retry-after. */
+    public void countRefusal(int commandCount) {
+        refusedCommandCount.add(commandCount);
     }
 
     /** Queues operations, or returns false under overload. */

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.gridmarket.core.market.Operation;
@@ -25,6 +27,7 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.QuoteUpdateCodec;
+import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
@@ -198,6 +201,40 @@ class ShardServicesTest {
     }
 
     @Test
+    void refusesCommandsPastATokensRateUntilTheNextSecond() {
+        Caller caller = new Caller("limited", Role.AGGREGATOR, List.of("far-19"));
+        AtomicLong nowNanos = new AtomicLong();
+        CallerRates rates = new CallerRates(100, 3, nowNanos::get);
+        try (TestStream stream =
+                new TestStream(connect(caller, rates), OpenStream.newBuilder().setShardId(FAR_SHARD))) {
+            stream.submit(createCommands("far-19", 1, 2));
+            stream.send(createCommands("far-19", 3, 2));
+
+            assertThat(stream.readItem().getOverloaded().getRetryAfterMillis()).isPositive();
+            assertThat(client.listEvents("far-19", 0, 0)).hasSize(2);
+            assertThat(rates.admitBatch(new Caller("other", Role.AGGREGATOR, List.of("near-")), 3))
+                    .isTrue();
+            assertThat(rates.admitBatch(TestClient.OPERATOR, 4)).isTrue();
+
+            nowNanos.set(TimeUnit.SECONDS.toNanos(1));
+            stream.submit(createCommands("far-19", 3, 2));
+            assertThat(client.listEvents("far-19", 0, 0)).hasSize(4);
+        }
+    }
+
+    @Test
+    void refusesCallsPastATokensRate() {
+        var queries = QueryServiceGrpc.newBlockingStub(connect(VIEWER, new CallerRates(1, 1, () -> 0)));
+        var request = TestClient.createMarketRequest("far");
+
+        assertThat(queries.getQuote(request).getVersion()).isPositive();
+        assertThatThrownBy(() -> queries.getQuote(request))
+                .hasMessageContainingAll("RESOURCE_EXHAUSTED", VIEWER.name(), "1 requests per second")
+                .extracting(failure -> Status.trailersFromThrowable(failure).get(Trailers.RETRY_AFTER_MILLIS))
+                .isEqualTo("1000");
+    }
+
+    @Test
     void streamsQuotesAsDifferences() {
         try (TestStream stream = openStream(
                 AGGREGATOR, OpenStream.newBuilder().addQuoteMarketIds("far").addQuoteMarketIds("absent"))) {
@@ -316,6 +353,10 @@ class ShardServicesTest {
 
     private static ManagedChannel connect(Caller caller) {
         return cluster.connect(cluster.awaitLeaderId(FAR_SHARD), caller);
+    }
+
+    private static ManagedChannel connect(Caller caller, CallerRates rates) {
+        return cluster.connect(cluster.awaitLeaderId(FAR_SHARD), caller, rates);
     }
 
     private static TestStream openStream(Caller caller, OpenStream.Builder open) {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.server.limits.RateLimiter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,11 +153,11 @@ class HttpServerTest {
 
     @Test
     void rateLimitResetsEachSecond() {
-        RateLimiter limiter = new RateLimiter(1);
+        RateLimiter<InetAddress> limiter = new RateLimiter<>(1);
         InetAddress address = InetAddress.getLoopbackAddress();
-        assertThat(limiter.tryAcquire(address, 0)).isTrue();
-        assertThat(limiter.tryAcquire(address, 999_999_999)).isFalse();
-        assertThat(limiter.tryAcquire(address, 1_000_000_000)).isTrue();
+        assertThat(limiter.tryAcquire(address, 1, 0)).isTrue();
+        assertThat(limiter.tryAcquire(address, 1, 999_999_999)).isFalse();
+        assertThat(limiter.tryAcquire(address, 1, 1_000_000_000)).isTrue();
     }
 
     @Test

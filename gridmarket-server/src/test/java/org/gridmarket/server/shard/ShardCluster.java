@@ -39,6 +39,7 @@ import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.clock.TimeSource;
 import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.EnrolmentGuard;
 import org.gridmarket.server.grpc.ShardServices;
 
@@ -153,10 +154,15 @@ public final class ShardCluster implements AutoCloseable {
 
     /** Returns a channel to a node's services, on which every call is authenticated as {@code caller}. */
     public ManagedChannel connect(String nodeId, Caller caller) {
+        return connect(nodeId, caller, new CallerRates());
+    }
+
+    public ManagedChannel connect(String nodeId, Caller caller, CallerRates rates) {
         String name = InProcessServerBuilder.generateName();
         Server server = InProcessServerBuilder.forName(name)
                 .directExecutor()
-                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE))
+                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE, rates))
+                .intercept(rates)
                 .intercept(new ServerInterceptor() {
                     @Override
                     public <I, O> ServerCall.Listener<I> interceptCall(

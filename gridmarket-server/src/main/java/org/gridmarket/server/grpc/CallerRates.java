@@ -1,0 +1,59 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.function.LongSupplier;
+import org.gridmarket.protocol.Trailers;
+import org.gridmarket.server.limits.RateLimiter;
+
+/**
+ * The fixed rate limits of each token on one node. A request is a call or a command batch. Operator tokens are exempt,
+ * so that no limit delays a derating or a revocation. It is thread-safe.
+ */
+public final class CallerRates implements ServerInterceptor {
+    /** Above the HTTP limit of one address, because the gateway forwards with the caller's token. */
+    private static final int MAX_REQUESTS_PER_SECOND = 50_000;
+    /** Above the design's largest herd for the whole cluster. */
+    private static final int MAX_COMMANDS_PER_SECOND = 500_000;
+
+    private final int maxRequestsPerSecond;
+    private final RateLimiter<String> requests;
+    private final RateLimiter<String> commands;
+    private final LongSupplier nanoClock;
+
+    public CallerRates() {
+        this(MAX_REQUESTS_PER_SECOND, MAX_COMMANDS_PER_SECOND, System::nanoTime);
+    }
+
+    CallerRates(int maxRequestsPerSecond, int maxCommandsPerSecond, LongSupplier nanoClock) {
+        this.maxRequestsPerSecond = maxRequestsPerSecond;
+        this.requests = new RateLimiter<>(maxRequestsPerSecond);
+        this.commands = new RateLimiter<>(maxCommandsPerSecond);
+        this.nanoClock = nanoClock;
+    }
+
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+            ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+        Caller caller = Caller.getCurrent();
+        if (tryAcquire(requests, caller, 1)) {
+            return next.startCall(call, headers);
+        }
+        Metadata trailers = new Metadata();
+        trailers.put(Trailers.RETRY_AFTER_MILLIS, Integer.toString(RateLimiter.WINDOW_MILLIS));
+        String description = "token '" + caller.name() + "' exceeds " + maxRequestsPerSecond + " requests per second";
+        call.close(Status.RESOURCE_EXHAUSTED.withDescription(description), trailers);
+        return new ServerCall.Listener<>() {};
+    }
+
+    boolean admitBatch(Caller caller, int commandCount) {
+        return tryAcquire(requests, caller, 1) && tryAcquire(commands, caller, commandCount);
+    }
+
+    private boolean tryAcquire(RateLimiter<String> limiter, Caller caller, int permitCount) {
+        return caller.role() == Role.OPERATOR || limiter.tryAcquire(caller.name(), permitCount, nanoClock.getAsLong());
+    }
+}

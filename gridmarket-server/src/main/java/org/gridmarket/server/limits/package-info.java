@@ -1,0 +1,2 @@
+/** Limits that the HTTP and gRPC listeners share. */
+package org.gridmarket.server.limits;
