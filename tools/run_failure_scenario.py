@@ -66,6 +66,10 @@ def read_peak_memory_mib(pid: int) -> int:
     return int(match[1]) // 1024 if match else 0
 
 
+def pin_process(pid: int, core: int) -> None:
+    subprocess.run(["taskset", "-apc", str(core), str(pid)], check=True, capture_output=True)
+
+
 def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, failures: list[str]) -> Row:
     """Runs a tenfold herd. One client's window fills 3 s of a shard's queue only if the nodes share one core."""
     data_directory = options.work_directory / f"rate-{rate}-cores-{1 if shares_core else NODE_COUNT}"
@@ -90,7 +94,7 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
         )
         pids = list_node_pids(cluster_file)
         for pid in pids if shares_core else []:
-            subprocess.run(["taskset", "-apc", str(options.first_core), str(pid)], check=True, capture_output=True)
+            pin_process(pid, options.first_core)
         while not benchmark.done():
             memory_mib = max(memory_mib, *map(read_peak_memory_mib, pids))
             time.sleep(0.5)
@@ -131,11 +135,11 @@ def run_herding(options: argparse.Namespace, failures: list[str]) -> None:
     print_table("Herding", rows)
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(condition: Callable[[], bool], description: str, timeout_seconds: int = TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"timeout after {TIMEOUT_SECONDS} s while waiting until {description}")
+            raise TimeoutError(f"timeout after {timeout_seconds} s while waiting until {description}")
         time.sleep(0.1)
 
 
@@ -147,6 +151,7 @@ class Cluster:
         self.token = description["operatorToken"]
         self.nodes = {node["id"]: node for node in description["nodes"]}
         self.gateway_id = min(self.nodes)
+        self.restarted_processes: list[subprocess.Popen[bytes]] = []
 
     def get_json(self, path: str) -> Any:
         url = self.nodes[self.gateway_id]["httpUrl"] + path
@@ -165,10 +170,18 @@ class Cluster:
         os.kill(self.nodes[node_id]["pid"], signal.SIGKILL)
         wait_until(lambda: not {node_id, None} & set(self.list_leader_ids()), f"the shards of {node_id} have leaders")
 
-    def restart_node(self, node_id: str) -> None:
+    def start_node(self, node_id: str) -> None:
         node = self.nodes[node_id]
         with (Path(node["dataDirectory"]).parent / "node.log").open("a") as log:
-            node["pid"] = subprocess.Popen(node["command"], stdout=log, stderr=log).pid
+            self.restarted_processes.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
+        node["pid"] = self.restarted_processes[-1].pid
+
+    def stop_restarted_nodes(self) -> None:
+        for process in self.restarted_processes:
+            process.terminate()
+
+    def restart_node(self, node_id: str) -> None:
+        self.start_node(node_id)
         wait_until(lambda: self.get_json("/v1/cluster")["healthy"], f"{node_id} has caught up")
 
 
