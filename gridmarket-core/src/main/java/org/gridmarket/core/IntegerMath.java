@@ -13,6 +13,11 @@ public final class IntegerMath {
         return Math.max(minimum, Math.min(maximum, value));
     }
 
+    /** Returns the nearest int that can be negated. */
+    public static int saturate(long value) {
+        return (int) clamp(value, -Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
     public static boolean sumOverflows(long first, long second) {
         long sum = first + second;
         return ((first ^ sum) & (second ^ sum)) < 0;

@@ -71,8 +71,7 @@ public final class Curve {
     public void writeSummary(Link link, int row) {
         queue.writeBands(columns, columns[Summary.BAND_POINTS] - columns[Summary.FLOOR]);
         for (int column = 0; column < columns.length; column++) {
-            link.setOutgoing(
-                    row, column, (int) IntegerMath.clamp(columns[column], -Integer.MAX_VALUE, Integer.MAX_VALUE));
+            link.setOutgoing(row, column, IntegerMath.saturate(columns[column]));
         }
     }
 

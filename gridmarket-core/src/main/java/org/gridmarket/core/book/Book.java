@@ -48,8 +48,8 @@ final class Book {
     /** The rows that have changed since the last tick, and hold or need more than their target. */
     final BitSet recalledRows = new BitSet();
 
-    final ScanTimer curveTimer = new ScanTimer();
-    final ScanTimer queueTimer = new ScanTimer();
+    final ScanTimer curveTimer;
+    final ScanTimer queueTimer;
 
     Book(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         this.quotes = quotes;
@@ -57,6 +57,8 @@ final class Book {
         this.workspace = workspace;
         feederId = pathIds.get(pathIds.size() - 1);
         horizon = boundary.getHorizon();
+        curveTimer = new ScanTimer(horizon.getClock(), workspace.curveBudget);
+        queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
         shortages = new ShortageMemory(horizon);
         demandCap = new DemandCap(horizon.getRules(), orders);
         rationing = new Rationing(boundary, orders, history, shortages, demandCap);
@@ -98,10 +100,6 @@ final class Book {
     }
 
     /** Makes the next pass over the queue consider the order's whole window. */
-    void markWindowImproved(int order) {
-        markWindowImproved(order, Urgency.PROMPT);
-    }
-
     void markWindowImproved(int order, Urgency urgency) {
         offers.markImproved(getFirstSlot(order), getEndSlot(order), urgency);
     }

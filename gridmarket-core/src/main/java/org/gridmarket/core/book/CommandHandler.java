@@ -72,7 +72,8 @@ final class CommandHandler {
         if (command.action() == Action.AMEND) {
             return terms.side() == orders.getSide(order) ? null : RefusalReason.SIDE_CHANGED;
         }
-        if (order != OrderTable.NONE || book.unsettledIds.contains(device, command.orderId())) {
+        if (order != OrderTable.NONE
+                || book.unsettledIds.isUnsettled(device, command.orderId(), book.horizon.getStartSecond(0))) {
             return RefusalReason.DUPLICATE_ORDER_ID;
         }
         if (book.devices.getRatingWatts(device, terms.side().getDirection()) == 0) {
@@ -112,7 +113,7 @@ final class CommandHandler {
         }
         releaser.releaseExcess(order);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
-            book.markWindowImproved(order);
+            book.markWindowImproved(order, Urgency.PROMPT);
         } else if (terms != null) {
             matcher.fill(order, command.quoteVersion());
         }

@@ -105,7 +105,7 @@ final class Curtailer {
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {
             orders.setDeferred(order, false);
-            book.markWindowImproved(order);
+            book.markWindowImproved(order, Urgency.PROMPT);
         }
     }
 

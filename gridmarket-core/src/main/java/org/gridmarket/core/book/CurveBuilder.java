@@ -21,9 +21,6 @@ final class CurveBuilder {
     private static final int ENERGY_PRICE = 0;
     private static final int OWN_LIMIT = 1;
 
-    /** A published row costs about as much as reading this many orders. */
-    private static final int ORDERS_PER_ROW = 20;
-
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -51,10 +48,25 @@ final class CurveBuilder {
         reviewing = true;
     }
 
-    /** Returns whether the parent counts on headroom in {@code row} that is sold, which would delay a derating. */
-    boolean isUrgent(int row) {
-        return book.positions.getFloor(row)
-                > Math.max(book.boundary.getTarget(row), book.boundary.getLink().getOutgoing(row, Summary.FLOOR));
+    /**
+     * Reports the sales in {@code row} at once if the parent counts on that headroom, which would delay a derating. It does
+     * not read the queue, and takes the sales from the highest ranks of the last curve.
+     */
+    void publishRecalledSales(int row) {
+        Link link = book.boundary.getLink();
+        int floor = IntegerMath.saturate(book.positions.getFloor(row));
+        if (floor <= Math.max(book.boundary.getTarget(row), link.getOutgoing(row, Summary.FLOOR))) {
+            return;
+        }
+        for (int column = Summary.CAPACITY; column <= Summary.FLOOR; column++) {
+            link.setOutgoing(row, column, Math.max(floor, link.getOutgoing(row, column)));
+        }
+        link.setOutgoing(row, Summary.POSITION, book.positions.getWatts(row));
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            link.setOutgoing(row, Summary.SOLD + level, IntegerMath.saturate(book.positions.getSoldWatts(row, level)));
+        }
+        book.queueChanges[Horizon.toDirection(row).getIndex()].record(Horizon.toSlot(row), Horizon.toSlot(row) + 1, 0);
+        book.curveTimer.request(Urgency.ROUTINE);
     }
 
     void publishCurves() {
@@ -131,8 +143,9 @@ final class CurveBuilder {
 
     private void collectDemand(Direction direction, BitSet slots) {
         demand.clear(horizon.getSlotCount());
-        book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ORDERS_PER_ROW);
+        book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
         long queuedWh = 0;
+        int rankedSlotCount = horizon.countRankedSlots();
         boolean waiting = orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
         for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             book.workspace.topCosts[slot] =
@@ -144,7 +157,7 @@ final class CurveBuilder {
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);
-                addOrder(order, slots);
+                addOrder(order, slots, rankedSlotCount);
             } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
                 addPendingRelease(order);
             }
@@ -154,17 +167,13 @@ final class CurveBuilder {
     }
 
     /** An order requests all the power it can use in a ranked slot. Further ahead, its energy is spread evenly. */
-    private void addOrder(int order, BitSet slots) {
+    private void addOrder(int order, BitSet slots, int rankedSlotCount) {
         int endSlot = book.getEndSlot(order);
         int slot = horizon.getSlot(book.getWindowStart(order));
-        for (; slot < endSlot && horizon.isRanked(slot); slot++) {
-            if (slots.get(slot)
-                    && book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
-                            <= orders.getMaxCost(order)) {
-                book.readSchedule(order);
-                book.workspace.homeBookings.load(book, order);
-                addRequest(order, slot, matcher.computeRequestedWatts(order, slot));
-            }
+        int rankedEndSlot = Math.min(endSlot, rankedSlotCount);
+        if (slot < rankedEndSlot) {
+            addRankedRequests(order, slots, slot, rankedEndSlot);
+            slot = rankedEndSlot;
         }
         long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
         if (slot >= endSlot || windowSeconds <= 0) {
@@ -184,6 +193,23 @@ final class CurveBuilder {
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
     }
 
+    private void addRankedRequests(int order, BitSet slots, int firstSlot, int endSlot) {
+        boolean loaded = false;
+        for (int slot = firstSlot; slot < endSlot; slot++) {
+            if (slots.get(slot)
+                    && book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
+                            <= orders.getMaxCost(order)) {
+                if (!loaded) {
+                    loaded = true;
+                    book.readSchedule(order);
+                    book.workspace.homeBookings.load(book, order, endSlot);
+                    book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
+                }
+                addRequest(order, slot, matcher.computeRequestedWatts(order, slot));
+            }
+        }
+    }
+
     /** Adds a request in a slot that is ranked, or in which the order does not accept every rent. */
     private void addRequest(int order, int slot, long watts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
@@ -194,6 +220,7 @@ final class CurveBuilder {
         if (rentLevel < RentLadder.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
+            book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
             demand.addRanked(slot, matcher.computeSlotRank(order, slot), (int) watts);
         }
     }

@@ -73,7 +73,7 @@ public final class Enrolment {
                 order = book.orders.getNextOfHome(order)) {
             trader.begin(order);
             trader.commit(order);
-            book.markWindowImproved(order);
+            book.markWindowImproved(order, Urgency.PROMPT);
         }
     }
 

@@ -20,6 +20,8 @@ import org.gridmarket.core.time.ShardClock;
 public final class Feeder implements Allocator {
     private final Book book;
     private final Horizon horizon;
+    private final ScanTimer curveTimer;
+    private final ScanTimer queueTimer;
     private final Matcher matcher;
     private final Releaser releaser;
     private final OrderCloser closer;
@@ -37,10 +39,15 @@ public final class Feeder implements Allocator {
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
+    /** Whether a slot has closed since the last review. */
+    private boolean hasClosedSlot;
+
     /** @param pathIds the markets from the root down to this one */
     public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
         book = new Book(pathIds, boundary, quotes, workspace);
         horizon = boundary.getHorizon();
+        curveTimer = book.curveTimer;
+        queueTimer = book.queueTimer;
         Trader trader = new Trader(book);
         releaser = new Releaser(book, trader);
         matcher = new Matcher(book, trader);
@@ -89,7 +96,7 @@ public final class Feeder implements Allocator {
      */
     public long decide(int device, Command command) {
         commandHandler.decide(device, command);
-        book.curveTimer.request(Urgency.ROUTINE);
+        curveTimer.request(Urgency.ROUTINE);
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
@@ -114,18 +121,19 @@ public final class Feeder implements Allocator {
 
     private void recordBoundaryChange(int row) {
         if (book.offers.isReopening(row)) {
-            book.queueTimer.request(Urgency.PROMPT);
+            queueTimer.request(Urgency.PROMPT);
         }
         curtailer.checkRow(row);
 
         book.markRowChanged(row);
         if (curveBuilder.hasNewLimit(row)) {
-            book.curveTimer.request(Urgency.PROMPT);
+            curveTimer.request(Urgency.PROMPT);
         }
     }
 
     @Override
     public void review() {
+        continueSlotClose();
         book.rationing.refreshOutlook();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
@@ -143,22 +151,28 @@ public final class Feeder implements Allocator {
         requestCurvesNow();
     }
 
+    /** All markets close a slot at once, so the reviews before and after it do the parts that read the book. */
+    private void continueSlotClose() {
+        if (horizon.hasReachedGate(1)) {
+            book.prefetchOrdersAndSchedules();
+            closer.accrueDenialsOfSlot();
+        }
+        if (hasClosedSlot) {
+            hasClosedSlot = false;
+            book.demandCap.updateCaps();
+            book.unsettledIds.removeSettled(horizon.getStartSecond(0));
+        }
+    }
+
     private void requestCurvesNow() {
         nextCurveMillis = 0;
-        book.curveTimer.request(Urgency.IMMEDIATE);
+        curveTimer.request(Urgency.IMMEDIATE);
     }
 
     @Override
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
-        if (book.orders.getQueuedCount() > 0) {
-            book.prefetchOrdersAndSchedules();
-        }
-        for (int order = 0; order < book.orders.getRowCount(); order++) {
-            if (book.orders.isQueued(order)) {
-                closer.accrueDenial(order, endSecond);
-            }
-        }
+        closer.accrueDenialsOfSlot();
         closer.expireOrders(endSecond);
         for (Direction direction : Direction.BOTH) {
             if (book.boundary.isOpen(Horizon.toRow(1, direction))) {
@@ -169,8 +183,7 @@ public final class Feeder implements Allocator {
             book.history.decay(horizon.getRules().get(Parameter.SHORTFALL_DECAY_PERMILLE));
             book.demandCap.decayDemand();
         }
-        book.demandCap.updateCaps();
-        book.unsettledIds.removeSettled(endSecond);
+        hasClosedSlot = true;
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
         book.offers.closeSlot();
@@ -186,18 +199,17 @@ public final class Feeder implements Allocator {
         closer.expireOrders(clock.getMarketMillis() / 1000);
         for (int row = book.recalledRows.nextSetBit(0); row >= 0; row = book.recalledRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
-            if (curveBuilder.isUrgent(row)) {
-                book.curveTimer.request(Urgency.IMMEDIATE);
-            }
+            curveBuilder.publishRecalledSales(row);
         }
         book.recalledRows.clear();
-        if (clock.getRealMillis() >= nextCurveMillis && book.curveTimer.tryStart(book, book.workspace.curveBudget)) {
+        if (canBuildCurves()) {
+            curveTimer.start(book.orders.getQueuedCount());
             nextCurveMillis = clock.getRealMillis()
                     + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
                     - ShardClock.TICK_MILLIS / 2;
             curveBuilder.publishCurves();
         }
-        if (!book.curveTimer.isRequested()) {
+        if (!curveTimer.isRequested()) {
             reportTotals(book.boundary.getLink());
         }
     }
@@ -219,10 +231,11 @@ public final class Feeder implements Allocator {
             requestCurvesNow();
         }
         queueServer.servePendingReleases();
-        if (book.queueTimer.tryStart(book, book.workspace.queueBudget)) {
+        if (canServeQueue()) {
+            queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
             if (curveBuilder.hasIdleHeadroom()) {
-                book.curveTimer.request(Urgency.PROMPT);
+                curveTimer.request(Urgency.PROMPT);
             }
         }
         crosser.crossQueues();
@@ -230,12 +243,21 @@ public final class Feeder implements Allocator {
 
     @Override
     public long getIdleUntilMillis() {
-        if (curtailer.isActive() || releaser.isRetryDue() || !book.recalledRows.isEmpty()) {
-            return 0;
-        }
-        return Math.min(
-                closer.getNextExpiryMillis(),
-                Math.min(book.curveTimer.getDueMillis(book), book.queueTimer.getDueMillis(book)));
+        boolean busy = curtailer.isActive() || releaser.isRetryDue() || !book.recalledRows.isEmpty();
+        return busy ? 0 : closer.getNextExpiryMillis();
+    }
+
+    /** Returns the steady time from which {@link #report} or {@link #allocate} reads the queue, if the budget allows. */
+    public long getNextScanMillis() {
+        return Math.min(curveTimer.getDueMillis(), queueTimer.getDueMillis());
+    }
+
+    public boolean canBuildCurves() {
+        return curveTimer.canStart() && horizon.getClock().getRealMillis() >= nextCurveMillis;
+    }
+
+    public boolean canServeQueue() {
+        return queueTimer.canStart();
     }
 
     @Override
@@ -257,5 +279,6 @@ public final class Feeder implements Allocator {
         enrolment.transfer(codec);
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
+        hasClosedSlot = codec.transfer(hasClosedSlot);
     }
 }

@@ -10,27 +10,32 @@ final class HomeBookings {
     private final Schedule schedule = new Schedule();
     private final int[] otherWatts = new int[Horizon.MAX_SLOT_COUNT];
     private final int[] costFloors = new int[Horizon.MAX_SLOT_COUNT];
-    private boolean hasOtherOrders;
+    private boolean hasDeviceFills;
     private boolean hasCostFloors;
     private int usableWatts;
     private int ratingWatts;
     private int waitingOrderCount;
 
+    /** Loads the slots of the order's window. */
     void load(Book book, int order) {
+        load(book, order, book.getEndSlot(order));
+    }
+
+    void load(Book book, int order, int endSlot) {
         OrderTable orders = book.orders;
         usableWatts = orders.getUsableWatts(order);
-        hasOtherOrders = false;
+        hasDeviceFills = false;
         hasCostFloors = false;
         waitingOrderCount = 1;
         for (int other = orders.getFirstOfHome(orders.getHome(order));
                 other != OrderTable.NONE;
                 other = orders.getNextOfHome(other)) {
             if (orders.getDirection(other) != orders.getDirection(order)) {
-                loadOther(book, order, other);
-                addOppositeFills(book.horizon);
+                orders.loadSchedule(other, schedule);
+                addOppositeFills(book.horizon, endSlot);
             } else if (other != order && orders.getDevice(other) == orders.getDevice(order)) {
-                loadOther(book, order, other);
-                addDeviceFills(book.horizon, book.getWindowStart(order), orders.getDeadline(order));
+                orders.loadSchedule(other, schedule);
+                addDeviceFills(book, order, endSlot);
                 waitingOrderCount +=
                         orders.isQueued(other) && orders.getEarliestStart(other) <= book.horizon.getStartSecond(0)
                                 ? 1
@@ -39,35 +44,36 @@ final class HomeBookings {
         }
     }
 
-    private void loadOther(Book book, int order, int other) {
-        if (!hasOtherOrders) {
-            hasOtherOrders = true;
-            ratingWatts = book.devices.getRatingWatts(book.orders.getDevice(order), book.orders.getDirection(order));
-            Arrays.fill(otherWatts, 0, book.horizon.getSlotCount(), 0);
-        }
-        book.orders.loadSchedule(other, schedule);
-        schedule.dropBefore(book.horizon.getStartSecond(0));
-    }
-
-    private void addDeviceFills(Horizon horizon, long startSecond, long endSecond) {
-        for (int fill = schedule.findFirstEndingAfter(Math.min(startSecond, horizon.getEndSecond(0) - 1));
-                fill < schedule.size() && schedule.getStart(fill) < endSecond;
-                fill++) {
+    private void addDeviceFills(Book book, int order, int endSlot) {
+        Horizon horizon = book.horizon;
+        long endSecond = Math.min(book.orders.getDeadline(order), horizon.getStartSecond(endSlot));
+        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < endSecond; fill++) {
             int slot = horizon.getSlot(schedule.getStart(fill));
-            if (slot == 0 || schedule.getEnd(fill) > startSecond) {
+            long firstSecond = slot == 0
+                    ? Math.min(book.getWindowStart(order), horizon.getEndSecond(0) - 1)
+                    : book.getWindowStart(order);
+            if (schedule.getEnd(fill) > firstSecond) {
+                if (!hasDeviceFills) {
+                    hasDeviceFills = true;
+                    ratingWatts =
+                            book.devices.getRatingWatts(book.orders.getDevice(order), book.orders.getDirection(order));
+                    Arrays.fill(otherWatts, 0, endSlot, 0);
+                }
                 otherWatts[slot] = Math.min(ratingWatts, otherWatts[slot] + schedule.getWatts(fill));
             }
         }
     }
 
-    private void addOppositeFills(Horizon horizon) {
-        if (!hasCostFloors) {
-            hasCostFloors = true;
-            Arrays.fill(costFloors, 0, horizon.getSlotCount(), Integer.MIN_VALUE);
-        }
-        for (int fill = 0; fill < schedule.size(); fill++) {
-            if (schedule.getEnergyWh(fill) > 0) {
-                int slot = horizon.getSlot(schedule.getStart(fill));
+    private void addOppositeFills(Horizon horizon, int endSlot) {
+        for (int fill = 0;
+                fill < schedule.size() && schedule.getStart(fill) < horizon.getStartSecond(endSlot);
+                fill++) {
+            int slot = horizon.getSlot(schedule.getStart(fill));
+            if (slot >= 0 && schedule.getEnergyWh(fill) > 0) {
+                if (!hasCostFloors) {
+                    hasCostFloors = true;
+                    Arrays.fill(costFloors, 0, endSlot, Integer.MIN_VALUE);
+                }
                 int unitCost = (int) Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill));
                 costFloors[slot] = Math.max(costFloors[slot], -unitCost);
             }
@@ -76,7 +82,7 @@ final class HomeBookings {
 
     /** Returns the most power that the order may hold in {@code slot}, given its device's other orders. */
     int getMaxWatts(int slot) {
-        return hasOtherOrders ? Math.min(usableWatts, ratingWatts - otherWatts[slot]) : usableWatts;
+        return hasDeviceFills ? Math.min(usableWatts, ratingWatts - otherWatts[slot]) : usableWatts;
     }
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */

@@ -48,7 +48,7 @@ final class OrderCloser {
         long deniedWh = 0;
         if (orders.isQueued(order) && start < end && book.boundary.isOpen(row)) {
             HomeBookings homeBookings = book.workspace.homeBookings;
-            homeBookings.load(book, order);
+            homeBookings.load(book, order, 1);
             orders.loadSchedule(order, book.workspace.schedule);
             int watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
             if (watts > 0
@@ -58,6 +58,16 @@ final class OrderCloser {
             }
         }
         orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));
+    }
+
+    /** Accrues the denials up to the end of the current slot, for the orders that do not have them yet. */
+    void accrueDenialsOfSlot() {
+        long endSecond = horizon.getEndSecond(0);
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.getWaitingSince(order) < endSecond && orders.isQueued(order)) {
+                accrueDenial(order, endSecond);
+            }
+        }
     }
 
     /** Ends the orders whose deadline is at or before {@code second}. */

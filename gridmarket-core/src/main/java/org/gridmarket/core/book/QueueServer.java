@@ -78,12 +78,13 @@ final class QueueServer {
                 && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
-        book.workspace.queueBudget.consume(orders.getRowCount());
+        book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
             if (canBook.test(order)) {
                 trader.begin(order);
                 matcher.fillAheadOfOthers(order);
+                book.workspace.queueBudget.consumeFill();
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }

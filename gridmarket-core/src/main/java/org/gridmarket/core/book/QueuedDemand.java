@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.time.Horizon;
 
@@ -66,7 +65,7 @@ final class QueuedDemand {
 
     /** Adds the demand of {@code slot} that accepts any rent to {@code histogram}. */
     void copyRanksTo(RankHistogram histogram, int slot, Book book) {
-        histogram.add(Rationing.RELEASE_RANK, releaseWatts[slot]);
+        histogram.add(RankHistogram.RELEASE_RANK, releaseWatts[slot]);
         if (book.horizon.isRanked(slot)) {
             for (int index = 0; index < rankedRequests.size(); index += 3) {
                 if (rankedRequests.getInt(index) == slot) {

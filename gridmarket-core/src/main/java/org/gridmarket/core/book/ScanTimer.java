@@ -5,15 +5,23 @@ import org.gridmarket.core.time.ShardClock;
 
 /**
  * Schedules a task that reads a feeder's whole queue. On a quiet shard it runs within two ticks. On a busy one, the {@link
- * ScanBudget} decides by urgency.
+ * ScanBudget} decides by urgency. Times are {@linkplain ShardClock#getSteadyMillis steady}.
  */
 final class ScanTimer {
-    private static final int MILLIS_PER_ORDER = 4;
-    private static final int MAX_INTERVAL_MILLIS = 500;
+    /** A longer queue is read in every second tick interval at most. */
+    private static final int MAX_SHORT_QUEUE_LENGTH = 62;
 
+    private static final int LONG_QUEUE_INTERVAL_MILLIS = ShardClock.TICK_MILLIS * 3 / 2;
+
+    private final ShardClock clock;
+    private final ScanBudget budget;
     private Urgency urgency = Urgency.NONE;
-    /** The market time of the last scan plus the clock's stalled time, so that either clock can end an interval. */
-    private long lastScanMillis;
+    private long notBeforeMillis;
+
+    ScanTimer(ShardClock clock, ScanBudget budget) {
+        this.clock = clock;
+        this.budget = budget;
+    }
 
     void request(Urgency newUrgency) {
         if (newUrgency.compareTo(urgency) > 0) {
@@ -25,30 +33,28 @@ final class ScanTimer {
         return urgency != Urgency.NONE;
     }
 
-    /** Returns the market time from which the requested scan may run. */
-    long getDueMillis(Book book) {
+    /** Returns the time from which the requested scan may run. */
+    long getDueMillis() {
         if (urgency == Urgency.NONE) {
             return Long.MAX_VALUE;
         }
-        long intervalMillis = Math.min((long) book.orders.getQueuedCount() * MILLIS_PER_ORDER, MAX_INTERVAL_MILLIS);
-        return urgency == Urgency.IMMEDIATE || intervalMillis <= ShardClock.TICK_MILLIS
-                ? 0
-                : lastScanMillis + intervalMillis - book.horizon.getClock().getStalledMillis();
+        return urgency == Urgency.IMMEDIATE ? 0 : notBeforeMillis;
     }
 
-    /** Returns whether the scan is due and {@code budget} allows it, and if so counts it as run. */
-    boolean tryStart(Book book, ScanBudget budget) {
-        ShardClock clock = book.horizon.getClock();
-        if (clock.getMarketMillis() < getDueMillis(book) || !budget.tryStart(urgency)) {
-            return false;
-        }
+    boolean canStart() {
+        return getDueMillis() <= clock.getSteadyMillis() && budget.allows(urgency);
+    }
+
+    /** Counts the requested scan as run. */
+    void start(int queuedOrderCount) {
+        budget.startScan(urgency);
         urgency = Urgency.NONE;
-        lastScanMillis = clock.getMarketMillis() + clock.getStalledMillis();
-        return true;
+        notBeforeMillis =
+                queuedOrderCount <= MAX_SHORT_QUEUE_LENGTH ? 0 : clock.getSteadyMillis() + LONG_QUEUE_INTERVAL_MILLIS;
     }
 
     void transfer(Codec codec) {
         urgency = Urgency.values()[codec.transfer(urgency.ordinal())];
-        lastScanMillis = codec.transfer(lastScanMillis);
+        notBeforeMillis = codec.transfer(notBeforeMillis);
     }
 }

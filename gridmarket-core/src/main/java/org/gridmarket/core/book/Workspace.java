@@ -2,10 +2,11 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
-/** Scratch space that all feeders of a shard share, so that it stays in cache. Nothing in it outlives an input. */
+/** What all feeders of a shard share: the scan budgets, and scratch space that stays in cache and outlives no input. */
 public final class Workspace {
     final BookOutput output;
     final EventBuffer event;
@@ -33,8 +34,14 @@ public final class Workspace {
         event = new EventBuffer(clock);
     }
 
-    public void startTick(int marketCount, long marketMillisSinceLastTick) {
-        curveBudget.renew(marketCount, marketMillisSinceLastTick);
-        queueBudget.renew(marketCount, marketMillisSinceLastTick);
+    /** Gives the scans of {@code marketCount} markets the budget for {@code elapsedMillis}. */
+    public void renewBudgets(int marketCount, long elapsedMillis) {
+        curveBudget.renew(marketCount, elapsedMillis);
+        queueBudget.renew(marketCount, elapsedMillis);
+    }
+
+    public void transfer(Codec codec) {
+        curveBudget.transfer(codec);
+        queueBudget.transfer(codec);
     }
 }

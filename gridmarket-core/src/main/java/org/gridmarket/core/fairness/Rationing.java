@@ -15,9 +15,6 @@ import org.gridmarket.core.state.Codec;
 
 /** Who is served first in a shortage, and how much of an order may be booked before the gate. */
 public final class Rationing {
-    /** The rank of a release that waits for headroom, above every order. */
-    public static final int RELEASE_RANK = RankHistogram.RELEASE_RANK;
-
     /** The 0.01 in {@code rank = weight * (0.01 + unserved / served)}. */
     private static final int BASE_PRIORITY_PPM = 10_000;
 

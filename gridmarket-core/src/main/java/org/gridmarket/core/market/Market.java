@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -39,11 +40,14 @@ final class Market {
     private final QuoteHistory quotes;
     private final Allocator allocator;
     private final BiConsumer<String, Update> network;
-    private final boolean feeder;
+
     private boolean open;
 
-    /** When ticks visit this market again, as market time plus stalled time. Waking early is harmless. */
+    /** The market time from which ticks visit this market again. Waking early is harmless. */
     private long wakeMillis;
+
+    /** A copy of {@link Feeder#getNextScanMillis} while the market sleeps, so that polling it costs one cache line. */
+    private long nextScanMillis = Long.MAX_VALUE;
 
     private long nextReviewMillis;
 
@@ -62,8 +66,7 @@ final class Market {
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
         List<String> pathIds = new ArrayList<>(ancestorIds);
         pathIds.add(node.id());
-        feeder = node.kind() == NodeKind.FEEDER;
-        allocator = feeder
+        allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace)
                 : new Clearing(boundary, quotes, network);
     }
@@ -93,17 +96,22 @@ final class Market {
     }
 
     long getIdleUntilMillis() {
-        return open && wakeMillis != Long.MAX_VALUE ? wakeMillis - context.clock.getStalledMillis() : Long.MAX_VALUE;
+        return open ? Math.min(wakeMillis, context.clock.toMarketMillis(nextScanMillis)) : Long.MAX_VALUE;
     }
 
-    private void wakeBy(long marketMillis) {
-        if (marketMillis != Long.MAX_VALUE) {
-            wakeMillis = Math.min(wakeMillis, marketMillis == 0 ? 0 : marketMillis + context.clock.getStalledMillis());
-        }
+    boolean isAwake() {
+        return open && wakeMillis <= context.clock.getMarketMillis();
+    }
+
+    boolean canScan(Predicate<Feeder> canStart) {
+        return open
+                && (isAwake() || nextScanMillis <= context.clock.getSteadyMillis())
+                && allocator instanceof Feeder feeder
+                && canStart.test(feeder);
     }
 
     boolean isFeeder() {
-        return feeder;
+        return allocator instanceof Feeder;
     }
 
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
@@ -125,7 +133,9 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     void decide(int device, Command command) {
         saveForSnapshot();
-        wakeBy(((Feeder) allocator).decide(device, command));
+        Feeder feeder = (Feeder) allocator;
+        wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
+        nextScanMillis = feeder.getNextScanMillis();
     }
 
     long getNextReviewMillis() {
@@ -251,6 +261,7 @@ final class Market {
 
     /** The downward half of a tick. A parent on the same shard has already signalled. */
     void allocate() {
+        saveForSnapshot();
         allocator.allocate();
         quotes.record();
         Capacity capacity = boundary.getCapacity();
@@ -258,8 +269,15 @@ final class Market {
                 || isRecovering()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
                 || !(boundary.isRoot() || boundary.getLink().isIdle());
-        wakeMillis = Long.MAX_VALUE;
-        wakeBy(busy ? 0 : allocator.getIdleUntilMillis());
+        wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
+        nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
+    }
+
+    /** Does a feeder's own work of a tick early. The next tick sends the summary and records the quote. */
+    void runScans() {
+        prepareForChange();
+        allocator.report();
+        allocator.allocate();
     }
 
     void write(Codec writer) {
@@ -289,6 +307,7 @@ final class Market {
         allocator.transfer(codec);
         open = codec.transfer(open);
         wakeMillis = codec.transfer(wakeMillis);
+        nextScanMillis = codec.transfer(nextScanMillis);
         nextReviewMillis = codec.transfer(nextReviewMillis);
     }
 }

@@ -17,6 +17,7 @@ final class MarketRegistry {
     private final NavigableMap<String, Market> marketsById = new TreeMap<>();
     private final DeviceIndex deviceIndex = new DeviceIndex();
     private Market @Nullable [] marketsByDepth;
+    private int parentCount;
 
     DeviceIndex getDeviceIndex() {
         return deviceIndex;
@@ -35,15 +36,19 @@ final class MarketRegistry {
         return market;
     }
 
-    /** Returns the markets by depth and id, an order that does not depend on when they were added. */
+    /** Returns the parents and then the feeders, each by depth and id: an order that does not depend on when they were added. */
     Market[] listParentsFirst() {
         if (marketsByDepth == null) {
             marketsByDepth = marketsById.values().stream()
-                    .sorted(Comparator.comparingInt(
-                            market -> market.getBoundary().getDepth()))
+                    .sorted(Comparator.comparing(Market::isFeeder)
+                            .thenComparingInt(market -> market.getBoundary().getDepth()))
                     .toArray(Market[]::new);
         }
         return marketsByDepth;
+    }
+
+    int getParentCount() {
+        return parentCount;
     }
 
     void add(Market market) {
@@ -54,6 +59,8 @@ final class MarketRegistry {
         marketsByDepth = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.addDevices(market, feeder.getDevices(), 0);
+        } else {
+            parentCount++;
         }
         updateLinks(market);
     }
@@ -63,6 +70,8 @@ final class MarketRegistry {
         marketsByDepth = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.removeDevices(market, feeder.getDevices());
+        } else {
+            parentCount--;
         }
         updateLinks(market);
     }

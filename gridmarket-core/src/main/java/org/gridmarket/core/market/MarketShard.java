@@ -41,7 +41,7 @@ public final class MarketShard {
 
     public MarketShard(ShardOutput output) {
         context = new ShardContext(output);
-        priceRound = new PriceRound(context);
+        priceRound = new PriceRound(context, markets);
         prefetcher = new CommandPrefetcher(context.workspace);
         operationHandler = new OperationHandler(context, markets);
         queries = new ShardQueries(context, markets);
@@ -88,7 +88,15 @@ public final class MarketShard {
     /** Runs one price round and issues the next quote version. Call it every {@link #TICK_MILLIS}, and first in a term. */
     public void tick() {
 
-        priceRound.run(markets.listParentsFirst());
+        priceRound.runTick();
+    }
+
+    /**
+     * Does the share of the next tick's work that the elapsed time allows, which may emit events. Calling it after each batch of
+     * commands is optional, and keeps ticks short.
+     */
+    public void advancePriceRound() {
+        priceRound.runEndedPhases();
     }
 
     /**
@@ -96,7 +104,7 @@ public final class MarketShard {
      * A virtual-time driver may skip the ticks up to it, but must tick within 1 s before a command.
      */
     public long getIdleUntilMillis() {
-        return priceRound.findIdleUntilMillis(markets.listParentsFirst());
+        return priceRound.findIdleUntilMillis();
     }
 
     /**
@@ -176,7 +184,15 @@ public final class MarketShard {
             market.snapshotPending = true;
             snapshotQueue.add(market);
         }
-        context.startSnapshot(sink, snapshotQueue.size());
+        context.startSnapshot(sink, codec -> transferHeader(codec, snapshotQueue.size()));
+    }
+
+    /** Transfers the shard's own state, and returns the number of markets. */
+    private int transferHeader(Codec codec, int marketCount) {
+        context.clock.transfer(codec);
+        context.rules.transfer(codec);
+        priceRound.transfer(codec);
+        return codec.transfer(marketCount);
     }
 
     /** Writes up to {@code marketCount} more markets, and returns whether the snapshot is complete. */
@@ -197,7 +213,7 @@ public final class MarketShard {
         int expectedCount = -1;
         for (ByteBuffer chunk : chunks) {
             if (expectedCount < 0) {
-                expectedCount = shard.context.transferHeader(Codec.createReader(chunk), 0);
+                expectedCount = shard.transferHeader(Codec.createReader(chunk), 0);
             } else {
                 shard.markets.add(Market.read(Codec.createReader(chunk), shard.context));
             }

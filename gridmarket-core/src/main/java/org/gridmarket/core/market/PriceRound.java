@@ -1,89 +1,159 @@
 package org.gridmarket.core.market;
 
+import java.util.Arrays;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
 
 /**
- * One tick of a shard's markets: the reviews that are due, then summaries upward, then signals downward.
+ * The periodic work of a shard's markets. A tick runs the reviews that are due, then sends summaries upward and signals
+ * downward. Commands wait for it, so the work that reads whole books is spread in two ways:
  *
- * <p>Reviews fall due in all markets at once, and each reads a whole book. They are therefore staggered by the market's
- * index, so that no tick is long. Parents come first and siblings are adjacent.
+ * <ul>
+ *   <li>Reviews fall due in all markets at once, and are delayed by the market's index.
+ *   <li>The interval between ticks is cut into <i>phases</i>, and each feeder belongs to one. A shard with traffic runs
+ *       the reviews and scans of a phase when it ends. The tick runs the phases that are left.
+ * </ul>
  */
 final class PriceRound {
-    private static final int REVIEWS_PER_TICK = 16;
+    private static final int PHASE_COUNT = 10;
+    private static final int PHASE_MILLIS = ShardClock.TICK_MILLIS / PHASE_COUNT;
+    private static final int UNDELAYED_REVIEW_COUNT = 16;
+    private static final int REVIEW_INTERVAL_MILLIS = 80;
 
     private final ShardContext context;
+    private final ShardClock clock;
+    private final MarketRegistry markets;
+    private int finishedPhaseCount;
+    private long lastTickMarketMillis;
 
-    PriceRound(ShardContext context) {
+    /** The feeder at which the visits start. It changes each time, so that all get a share of the budget. */
+    private int rotation;
+
+    PriceRound(ShardContext context, MarketRegistry markets) {
         this.context = context;
+        this.markets = markets;
+        clock = context.clock;
     }
 
-    void run(Market[] parentsFirst) {
-        context.workspace.startTick(parentsFirst.length, context.clock.getMarketMillisSinceLastTick());
-        context.clock.issueQuoteVersion();
-        long nowMillis = context.clock.getMarketMillis();
-        int reviewCount = 0;
-        for (int index = 0; index < parentsFirst.length; index++) {
-            // The delay is in market time, which may stand still, so each tick also takes its share of the due reviews.
-            long dueMillis = reviewCount < REVIEWS_PER_TICK
-                    ? parentsFirst[index].getNextReviewMillis()
-                    : computeReviewMillis(parentsFirst, index);
-            if (dueMillis <= nowMillis) {
-                parentsFirst[index].review();
-                reviewCount++;
+    void runTick() {
+        long elapsedMillis = clock.getMarketMillis() - lastTickMarketMillis;
+        lastTickMarketMillis = clock.getMarketMillis();
+        clock.issueQuoteVersion();
+        if (elapsedMillis == 0) {
+            reviewWithoutDelay();
+        }
+        Market[] parentsFirst = markets.listParentsFirst();
+        for (int index = 0; index < markets.getParentCount(); index++) {
+            reviewIfDue(index);
+        }
+        // The budget follows market time, so that a fast simulation allocates as well as a real-time market.
+        startPhases(PHASE_COUNT, Math.max(elapsedMillis, ShardClock.TICK_MILLIS));
+        for (int position = parentsFirst.length - 1; position >= 0; position--) {
+            int index = toIndex(position);
+            Market market = parentsFirst[index];
+            if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canBuildCurves))) {
+                market.report();
             }
         }
-        Market[] markets = rotateFeeders(parentsFirst);
-        for (int index = markets.length - 1; index >= 0; index--) {
-            if (markets[index].getIdleUntilMillis() <= nowMillis) {
-                markets[index].report();
-            }
-        }
-        for (Market market : markets) {
-            if (market.getIdleUntilMillis() <= nowMillis) {
+        for (int position = 0; position < parentsFirst.length; position++) {
+            int index = toIndex(position);
+            Market market = parentsFirst[index];
+            if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canServeQueue))) {
                 market.allocate();
             }
         }
+        finishedPhaseCount = 0;
     }
 
-    /** Returns the parents, then the feeders from another start on each tick, so that all get a share of the scan budget. */
-    private Market[] rotateFeeders(Market[] parentsFirst) {
-        Market[] markets = new Market[parentsFirst.length];
-        int count = 0;
-        for (Market market : parentsFirst) {
-            if (!market.isFeeder()) {
-                markets[count++] = market;
+    /** Runs the phases that have ended since the last tick. The last phase always belongs to the next tick. */
+    void runEndedPhases() {
+        int endPhase = (int) Math.min(PHASE_COUNT - 1, clock.getQuoteAgeMillis() / PHASE_MILLIS);
+        if (endPhase <= finishedPhaseCount || !clock.isCurrentQuoteValid()) {
+            return;
+        }
+        startPhases(endPhase, (long) endPhase * PHASE_MILLIS);
+        Market[] parentsFirst = markets.listParentsFirst();
+        for (int position = markets.getParentCount(); position < parentsFirst.length; position++) {
+            int index = toIndex(position);
+            if (isInPhases(index, endPhase)
+                    && parentsFirst[index].canScan(feeder -> feeder.canBuildCurves() || feeder.canServeQueue())) {
+                parentsFirst[index].runScans();
             }
         }
-        long start =
-                Hashing.combine(0, context.clock.getMarketMillis() + context.clock.getStalledMillis()) >>> Integer.SIZE;
-        for (int index = 0; index < markets.length; index++) {
-            Market market = parentsFirst[(int) ((start + index) % markets.length)];
-            if (market.isFeeder()) {
-                markets[count++] = market;
-            }
-        }
-        return markets;
+        finishedPhaseCount = endPhase;
     }
 
-    /** Returns the earliest market time, from now on, at which a round has work. */
-    long findIdleUntilMillis(Market[] parentsFirst) {
-        long nowMillis = context.clock.getMarketMillis();
+    /** Prepares the unfinished phases before {@code endPhase}, which end {@code endMillis} after the last tick. */
+    private void startPhases(int endPhase, long endMillis) {
+        int marketCount = markets.listParentsFirst().length;
+        context.workspace.renewBudgets(marketCount, endMillis - (long) finishedPhaseCount * PHASE_MILLIS);
+        rotation = Math.floorMod(
+                Hashing.combine(0, clock.getSteadyMillis()), Math.max(1, marketCount - markets.getParentCount()));
+        for (int index = markets.getParentCount(); index < marketCount; index++) {
+            if (isInPhases(index, endPhase)) {
+                reviewIfDue(index);
+            }
+        }
+    }
+
+    /** Siblings are adjacent and get their work at once, so they belong to different phases. */
+    private boolean isInPhases(int index, int endPhase) {
+        return index % PHASE_COUNT >= finishedPhaseCount && index % PHASE_COUNT < endPhase;
+    }
+
+    /** Maps a position in the order of visits to the market's index. */
+    private int toIndex(int position) {
+        if (position < markets.getParentCount()) {
+            return position;
+        }
+        int excess = position + rotation - markets.listParentsFirst().length;
+        return excess < 0 ? position + rotation : markets.getParentCount() + excess;
+    }
+
+    private void reviewIfDue(int index) {
+        Market market = markets.listParentsFirst()[index];
+        long nowMillis = clock.getMarketMillis();
+        if (market.getNextReviewMillis() <= nowMillis && computeReviewMillis(index) <= nowMillis) {
+            market.review();
+        }
+    }
+
+    /** Runs some of the reviews that are due. Their delays would never end while market time stands still. */
+    private void reviewWithoutDelay() {
+        Arrays.stream(markets.listParentsFirst())
+                .filter(market -> market.getNextReviewMillis() <= clock.getMarketMillis())
+                .limit(UNDELAYED_REVIEW_COUNT)
+                .forEach(Market::review);
+    }
+
+    /** The last review is at most half of the gate late, however many markets there are. */
+    private long computeReviewMillis(int index) {
+        Market[] parentsFirst = markets.listParentsFirst();
+        long maxDelayMillis = context.rules.get(Parameter.GATE_SECONDS) * 1000L / 2;
+        long delayMillis = Math.min(
+                Math.max(0L, index - UNDELAYED_REVIEW_COUNT) * REVIEW_INTERVAL_MILLIS,
+                index * maxDelayMillis / parentsFirst.length);
+        return parentsFirst[index].getNextReviewMillis() + delayMillis;
+    }
+
+    /** Returns the earliest market time, from now on, at which a tick has work. */
+    long findIdleUntilMillis() {
+        Market[] parentsFirst = markets.listParentsFirst();
+        long nowMillis = clock.getMarketMillis();
         long idleUntilMillis = Long.MAX_VALUE;
         for (int index = 0; index < parentsFirst.length && idleUntilMillis > nowMillis; index++) {
             idleUntilMillis = Math.min(idleUntilMillis, parentsFirst[index].getIdleUntilMillis());
-            idleUntilMillis = Math.min(idleUntilMillis, computeReviewMillis(parentsFirst, index));
+            idleUntilMillis = Math.min(idleUntilMillis, computeReviewMillis(index));
         }
         return Math.max(idleUntilMillis, nowMillis);
     }
 
-    /** The last review is at most a quarter of the gate late, however many markets there are. */
-    private long computeReviewMillis(Market[] parentsFirst, int index) {
-        long maxDelayMillis = context.rules.get(Parameter.GATE_SECONDS) * 1000L / 4;
-        long delayMillis = Math.min(
-                (long) (index / REVIEWS_PER_TICK) * ShardClock.TICK_MILLIS,
-                index * maxDelayMillis / parentsFirst.length);
-        return parentsFirst[index].getNextReviewMillis() + delayMillis;
+    void transfer(Codec codec) {
+        finishedPhaseCount = codec.transfer(finishedPhaseCount);
+        lastTickMarketMillis = codec.transfer(lastTickMarketMillis);
+        context.workspace.transfer(codec);
     }
 }

@@ -28,17 +28,10 @@ final class ShardContext {
     }
 
     /** Writes the header of a snapshot to {@code sink}, which also receives the markets. */
-    void startSnapshot(Consumer<ByteBuffer> sink, int marketCount) {
+    void startSnapshot(Consumer<ByteBuffer> sink, Consumer<Codec> headerWriter) {
         snapshotSink = sink;
-        transferHeader(writer, marketCount);
+        headerWriter.accept(writer);
         sink.accept(writer.drain());
-    }
-
-    /** Transfers the shard's own state, and returns the number of markets. */
-    int transferHeader(Codec codec, int marketCount) {
-        clock.transfer(codec);
-        rules.transfer(codec);
-        return codec.transfer(marketCount);
     }
 
     void writeToSnapshot(Market market) {

@@ -22,8 +22,8 @@ public final class UnsettledOrderIds {
         expiries.put(toKey(device, orderId), (int) untilSecond);
     }
 
-    public boolean contains(int device, String orderId) {
-        return expiries.containsKey(toKey(device, orderId));
+    public boolean isUnsettled(int device, String orderId, long second) {
+        return Integer.toUnsignedLong(expiries.get(toKey(device, orderId))) > second;
     }
 
     public void removeSettled(long second) {

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
@@ -180,12 +181,18 @@ public final class Ledger {
         long[] carries = carriesBySlot.getOrDefault(startMillis / 1000, new long[accountCount]);
         IntFunction<BigInteger> balances = account ->
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
+        IntPredicate hasBalance = account -> accounts[account] != 0 || carries[account] != 0;
         for (int depth = 0; depth < pathIds.size(); depth++) {
-            Money money = depth == pathIds.size() - 1
-                    ? toMoney(balances, RENT_BY_DEPTH + depth)
-                    : new Money(
-                            BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, balances.apply(RENT_BY_DEPTH + depth));
-            if (!money.equals(Money.ZERO)) {
+            int rentAccount = RENT_BY_DEPTH + depth;
+            boolean isFeeder = depth == pathIds.size() - 1;
+            if (hasBalance.test(rentAccount)
+                    || (isFeeder
+                            && (hasBalance.test(CHARGED)
+                                    || hasBalance.test(PAID_TO_DEVICES)
+                                    || hasBalance.test(PAID_TO_SUPPLY)))) {
+                Money money = isFeeder
+                        ? toMoney(balances, rentAccount)
+                        : new Money(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, balances.apply(rentAccount));
                 consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
             }
         }

@@ -133,6 +133,10 @@ public final class Horizon {
         return getStartSecond(slot) <= gateSecond + REVIEW_SECONDS;
     }
 
+    public int countRankedSlots() {
+        return countSlotsBefore(gateSecond + REVIEW_SECONDS + 1);
+    }
+
     /** Returns the part of {@code watts} that {@code level} may book now. The rest is the holdback. */
     public long applyHoldback(long watts, int slot, int level) {
         long leadSeconds = getStartSecond(slot) - gateSecond;

@@ -23,7 +23,7 @@ public final class ShardClock {
     private long realMillis;
     private long realOffsetMillis;
     private long stalledMillis;
-    private long lastTickMarketMillis;
+
     private long quoteVersion;
 
     /** The real times of the latest ticks, newest first. */
@@ -58,7 +58,7 @@ public final class ShardClock {
 
     public void issueQuoteVersion() {
         quoteVersion++;
-        lastTickMarketMillis = marketMillis;
+
         System.arraycopy(tickMillis, 0, tickMillis, 1, VALID_QUOTE_COUNT - 1);
         tickMillis[0] = realMillis;
     }
@@ -71,13 +71,17 @@ public final class ShardClock {
         return realMillis;
     }
 
-    /** Returns the total real time in which market time stood still, as it does under a leader whose wall clock lags. */
-    public long getStalledMillis() {
-        return stalledMillis;
+    /**
+     * Returns market time plus the real time in which it stood still, as it does under a leader whose wall clock lags. It
+     * schedules work that neither a fast simulation nor such a leader may delay.
+     */
+    public long getSteadyMillis() {
+        return marketMillis + stalledMillis;
     }
 
-    public long getMarketMillisSinceLastTick() {
-        return marketMillis - lastTickMarketMillis;
+    /** Returns the market time at which {@code steadyMillis} is reached if market time does not stall again. */
+    public long toMarketMillis(long steadyMillis) {
+        return steadyMillis - stalledMillis;
     }
 
     public long getQuoteVersion() {
@@ -103,7 +107,7 @@ public final class ShardClock {
         realMillis = codec.transfer(realMillis);
         realOffsetMillis = codec.transfer(realOffsetMillis);
         stalledMillis = codec.transfer(stalledMillis);
-        lastTickMarketMillis = codec.transfer(lastTickMarketMillis);
+
         quoteVersion = codec.transfer(quoteVersion);
         tickMillis = codec.transfer(tickMillis);
     }

@@ -49,8 +49,7 @@ class TickSchedulingTest {
         runTickWithRunningClock(grid);
         assertThat(countFeedersWithFlow(grid, 6000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
 
-        runTickWithRunningClock(grid);
-        runTickWithRunningClock(grid);
+        IntStream.range(0, 8).forEach(tick -> runTickWithRunningClock(grid));
         assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(FEEDER_IDS.size());
     }
 
@@ -70,8 +69,32 @@ class TickSchedulingTest {
         grid.runTicks(1);
         assertThat(countFeedersWithFlow(grid, 100_000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
 
-        grid.runTicks(6);
+        grid.runTicks(12);
         assertThat(countFeedersWithFlow(grid, 100_000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    @Test
+    void queuesAreServedInStepsBetweenTicks() {
+        TestGrid grid = describeFeeders(6000, 2).build();
+        grid.advanceTo(TestGrid.toSlotMillis(1) - TestGrid.MINUTE_MILLIS);
+        grid.listDeviceIds().forEach(deviceId -> grid.place(deviceId, buy(3000)));
+        grid.runPriceRounds();
+        FEEDER_IDS.forEach(feederId -> grid.cancel(feederId + "-0"));
+        assertThat(countFeedersWithFlow(grid, 6000)).isZero();
+
+        advancePriceRound(grid, 25);
+        assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(4);
+        advancePriceRound(grid, 100);
+        assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(20);
+        advancePriceRound(grid, MarketShard.MAX_QUOTE_AGE_MILLIS);
+        assertThat(countFeedersWithFlow(grid, 6000)).as("on an expired quote").isEqualTo(20);
+        grid.runPriceRounds();
+        assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    private static void advancePriceRound(TestGrid grid, long elapsedMillis) {
+        grid.advanceClocks(elapsedMillis, elapsedMillis);
+        grid.applyInput(grid.getShard("gsp"), MarketShard::advancePriceRound);
     }
 
     @Test

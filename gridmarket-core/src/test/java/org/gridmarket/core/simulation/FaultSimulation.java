@@ -60,6 +60,8 @@ public final class FaultSimulation {
             for (TestShard shard : grid.getShards()) {
                 if (random.drawChance(55)) {
                     grid.applyInput(shard, MarketShard::tick);
+                } else {
+                    grid.applyInput(shard, MarketShard::advancePriceRound);
                 }
             }
         }

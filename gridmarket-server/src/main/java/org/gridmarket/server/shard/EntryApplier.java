@@ -149,6 +149,9 @@ public final class EntryApplier {
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;
+        if (!batchOutcomes.isEmpty() && guard.admitNext()) {
+            markets.advancePriceRound();
+        }
         handoff.settleEndedSlots();
         output.finishEntry();
         boolean isCheckpoint = isTick && tickCount % TICKS_PER_CHECKPOINT == 0;

@@ -68,6 +68,8 @@ public final class EngineBenchmark {
             shard.advanceClock(1, BenchScenario.START_MILLIS + elapsedMillis, elapsedMillis);
             if (elapsedMillis % MarketShard.TICK_MILLIS == 0) {
                 shard.tick();
+            } else if (commandsPerSecond > 0) {
+                shard.advancePriceRound();
             }
             long tickEndNanos = getCpuNanos();
             for (int start = 0; start < commands.size(); start += MarketShard.PREFETCH_WINDOW_SIZE) {
