@@ -17,6 +17,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
@@ -35,7 +36,11 @@ import org.gridmarket.core.view.Quote;
  */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
+
     private static final int MAX_EVENT_COUNT = 100_000;
+
+    /** How long all invariants must hold. A cycle of curtailments and refills can satisfy them for a moment. */
+    private static final int STABLE_SECONDS = 3;
 
     /** The least power that yields a whole Wh in {@link #MIN_WINDOW_MILLIS}. */
     private static final long MIN_USABLE_WATTS = 100;
@@ -67,27 +72,64 @@ final class ProgressChecker {
         this.grid = grid;
     }
 
-    /** Ticks until all liveness invariants hold at once, or throws when all violations have outlasted their timeouts. */
+    /** Ticks until all liveness invariants have held for {@link #STABLE_SECONDS}, or throws when the timeout has passed. */
     void awaitProgress() {
         long timeoutSeconds = TIMEOUT_SECONDS;
-        for (long seconds = 1; ; seconds++) {
-            int previousEventCount = grid.getEvents().size();
-            grid.runTicks(1000 / MarketShard.TICK_MILLIS);
+        long lastUnstableSecond = 0;
+        for (long seconds = 1; seconds <= lastUnstableSecond + STABLE_SECONDS; seconds++) {
+            List<RecordedEvent> events = runSecond();
             violations.clear();
             checkChanges();
             checkOrders();
-            if (grid.getEvents().size() > previousEventCount) {
+            events.forEach(event -> expectProgress(
+                    Invariant.CURTAILMENTS_END,
+                    event.type() != EventType.CURTAILED,
+                    () -> MIN_STEP_WATTS,
+                    event::toString));
+            if (!events.isEmpty()) {
                 for (Violation violation : violations) {
                     timeoutSeconds = Math.max(
                             timeoutSeconds, Math.min(seconds + SETTLING_SECONDS, violation.computeTimeoutSeconds()));
                 }
             }
-            if (violations.isEmpty() || seconds >= timeoutSeconds) {
+            if (seconds >= timeoutSeconds) {
                 violations.forEach(
                         violation -> violation.invariant().check(violation.stepWatts() == 0, violation.message()));
-                return;
+            } else if (!violations.isEmpty()) {
+                lastUnstableSecond = seconds;
             }
         }
+        checkCapacities();
+    }
+
+    /** Ticks for one second, and returns the events emitted. */
+    private List<RecordedEvent> runSecond() {
+        int previousEventCount = grid.getEvents().size();
+        grid.runTicks(1000 / MarketShard.TICK_MILLIS);
+        return List.copyOf(
+                grid.getEvents().subList(previousEventCount, grid.getEvents().size()));
+    }
+
+    /** The other checks take the markets' own capacities, so a market that understated its capacity would pass them. */
+    private void checkCapacities() {
+        if (grid.listMarketIds().stream()
+                .anyMatch(id -> grid.getChangeStatus(id).isPending())) {
+            return;
+        }
+        grid.getMarkets().forEach((marketId, market) -> {
+            for (MarketDetail.Slot slot :
+                    market.slots().subList(1, market.slots().size())) {
+                for (Direction direction : Direction.BOTH) {
+                    long expectedWatts = grid.getNode(marketId)
+                            .computeLowestCapacityWatts(
+                                    slot.startMillis(), slot.startMillis() + grid.getSlotMillis(), direction);
+                    Invariant.CHANGES_BECOME_EFFECTIVE.check(
+                            slot.getFlow(direction).capacityWatts() == expectedWatts,
+                            () -> "expected a " + direction + " capacity of " + expectedWatts + " W at '" + marketId
+                                    + "' in " + slot);
+                }
+            }
+        });
     }
 
     private void expectProgress(
@@ -128,7 +170,7 @@ final class ProgressChecker {
     private long computeCurtailmentStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> hasNettedChildren(id, slot))
-                .filter(id -> grid.listMarketIds().stream().anyMatch(other -> hasExcess(other, slot)))
+                .filter(id -> hasExcessInSubtree(id, slot))
                 .mapToLong(id -> Direction.BOTH.stream()
                         .mapToLong(direction -> grid.getNode(id).listPath().stream()
                                 .mapToLong(node -> Math.max(0, computeConfirmedCapacityWatts(node, slot, direction)))
@@ -142,6 +184,11 @@ final class ProgressChecker {
         return Direction.BOTH.stream()
                 .allMatch(direction -> grid.getMarket(marketId).childIds().stream()
                         .anyMatch(id -> sumPositionWatts(id, slot, direction) < 0));
+    }
+
+    private boolean hasExcessInSubtree(String marketId, int slot) {
+        return hasExcess(marketId, slot)
+                || grid.getMarket(marketId).childIds().stream().anyMatch(id -> hasExcessInSubtree(id, slot));
     }
 
     private boolean hasExcess(String marketId, int slot) {
@@ -326,11 +373,11 @@ final class ProgressChecker {
 
     /** Headroom that a trade frees goes to the queue first, so a new order sees it only after the queue has settled. */
     private void awaitSecondWithoutEvents() {
-        int eventCount;
-        do {
-            eventCount = grid.getEvents().size();
-            grid.runTicks(1000 / MarketShard.TICK_MILLIS);
-        } while (grid.getEvents().size() > eventCount && eventCount < MAX_EVENT_COUNT);
+        while (!runSecond().isEmpty()) {
+            Invariant.CURTAILMENTS_END.check(
+                    grid.getEvents().size() < MAX_EVENT_COUNT,
+                    () -> "the cut-off shards still trade after " + MAX_EVENT_COUNT + " events");
+        }
     }
 
     private MarketDetail.Slot getSlot(String marketId, int slot) {
