@@ -164,6 +164,10 @@ public final class Boundary {
             // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
             return true;
         }
+        if (link.getOutgoing(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK) {
+            // The parent serves a release before all other demand, so its end is as urgent as its start.
+            return true;
+        }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
             // Nobody needs this relief.
             return false;

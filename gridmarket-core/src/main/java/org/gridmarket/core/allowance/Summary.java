@@ -28,6 +28,8 @@ public final class Summary {
     /** The mean rank of each band. */
     public static final int BAND_RANKS = FLOOR + 1;
 
+    public static final int TOP_BAND_RANK = BAND_RANKS + BAND_COUNT - 1;
+
     /** By service level, the sold power, which orders curtailment between children. */
     public static final int SOLD = BAND_RANKS + BAND_COUNT;
 

@@ -38,6 +38,22 @@ class NettingTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void finishedReleaseLeavesTheCurves(int shardCount) {
+        TestGrid grid = createNettedTree(shardCount);
+        grid.cancel("c");
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 100_000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("right", 1)).isZero();
+        assertThat(grid.getMarkets().values())
+                .extracting(market -> market.slots().get(1).importFlow().queuedWatts())
+                .containsOnly(0L);
+    }
+
+    @ParameterizedTest
     @CsvSource({"SELL, BUY", "BUY, SELL"})
     void cancelKeepsThePartThatOthersRelyOn(Side reliefSide, Side relyingSide) {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
