@@ -30,19 +30,29 @@ public final class Capacity {
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
-    private final Table retainedWatts;
+
+    /** By row, the highest limit minus margin since the last change became effective, as a long. */
+    private final Table confirmedLimits;
+
+    /** The rows from this one on have no value in {@link #confirmedLimits} yet. */
+    private int confirmedRowCount;
 
     /** Whether any row has retained capacity. A grant from it is an excess, although no capacity has fallen. */
     private boolean retaining;
 
     private long[] dailyWh = new long[2];
     private long marginWatts;
-    private Forecast requestedForecast = Forecast.EMPTY;
+    private LoadRange requestedForecast = LoadRange.EMPTY;
 
     /** The node's own effective forecast, widened by every pending one. */
     private Forecast ownForecast = Forecast.EMPTY;
 
     private Forecast childrenForecast = Forecast.EMPTY;
+
+    // The parts of those two that cannot become effective until this market confirms them.
+    private Forecast ownWidening = Forecast.EMPTY;
+    private Forecast childrenWidening = Forecast.EMPTY;
+
     private long requestedVersion;
     private long effectiveVersion;
     private long forecastVersion;
@@ -58,7 +68,7 @@ public final class Capacity {
         this.horizon = horizon;
         limits = new LimitSchedule(node);
 
-        retainedWatts = new Table(horizon.getRowCount(), 1);
+        confirmedLimits = new Table(horizon.getRowCount(), 2);
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
@@ -67,11 +77,13 @@ public final class Capacity {
     }
 
     /**
-     * Returns up to one curtailment step of the capacity that {@code row} had before a pending change took it below that
-     * step. Without it, a change could remove the headroom that its own curtailments need.
+     * Returns up to one curtailment step of the capacity that {@code row} has without the changes that this market has yet
+     * to confirm. Otherwise a change could remove the headroom that its own curtailments need.
      */
     public int getRetainedWatts(int row) {
-        return retainedWatts.get(row, 0);
+        long watts =
+                confirmedLimits.getLong(row, 0) - getBaseWatts(row) + sumFlowWatts(row, ownWidening, childrenWidening);
+        return row < confirmedRowCount ? (int) IntegerMath.clamp(watts, 0, CURTAILMENT_STEP_WATTS) : 0;
     }
 
     /** Returns the lowest limit over what remains of the row's slot. */
@@ -85,9 +97,13 @@ public final class Capacity {
 
     /** Returns the subtree's base flow in the row's direction. */
     public long getBaseWatts(int row) {
+        return sumFlowWatts(row, ownForecast, childrenForecast);
+    }
+
+    private long sumFlowWatts(int row, Forecast first, Forecast second) {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
-        return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
+        return first.getFlowWatts(millis, direction) + second.getFlowWatts(millis, direction);
     }
 
     public long getMarginWatts() {
@@ -129,13 +145,21 @@ public final class Capacity {
     public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
         requestedForecast =
                 requestedForecast.withLoads(loads, horizon.getClock().getMarketMillis());
-        ownForecast = trading ? ownForecast.spanWith(requestedForecast) : requestedForecast;
+        Forecast oldForecast = ownForecast;
+        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast);
+        ownWidening = trading ? ownWidening.plus(ownForecast.computeWideningSince(oldForecast)) : Forecast.EMPTY;
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }
 
     public void setChildrenForecast(Forecast forecast) {
         childrenForecast = forecast;
+    }
+
+    /** Sets the part of the children's forecast that this market has not reserved for them. */
+    public void setChildrenWidening(Forecast widening) {
+        childrenWidening = widening;
+        updateRetaining();
     }
 
     /** Returns the forecast version that covers a child's new forecast. */
@@ -152,23 +176,27 @@ public final class Capacity {
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            long headroom = getLimitWatts(row) - getBaseWatts(row) - marginWatts;
+            long netLimitWatts = getLimitWatts(row) - marginWatts;
+            if (row >= confirmedRowCount || netLimitWatts > confirmedLimits.getLong(row, 0)) {
+                confirmedLimits.setLong(row, 0, netLimitWatts);
+            }
+            long headroom = netLimitWatts - getBaseWatts(row);
             int newWatts = (int) IntegerMath.clamp(headroom, -Limits.MAX_FLEXIBLE_WATTS, Limits.MAX_FLEXIBLE_WATTS);
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
-                retainStep(row, newWatts);
                 rows.set(row, Row.CAPACITY, newWatts);
                 onChange.accept(row);
             }
         }
+        confirmedRowCount = horizon.getRowCount();
+        updateRetaining();
         computeDailyWh();
     }
 
-    private void retainStep(int row, int newWatts) {
-        int stepWatts = Math.min(getWatts(row), CURTAILMENT_STEP_WATTS);
-        if (stepWatts > Math.max(newWatts, getRetainedWatts(row))) {
-            retainedWatts.set(row, 0, stepWatts);
-            retaining = true;
+    private void updateRetaining() {
+        retaining = false;
+        for (int row = 0; row < horizon.getRowCount() && !retaining; row++) {
+            retaining = getWatts(row) < CURTAILMENT_STEP_WATTS && getRetainedWatts(row) > Math.max(0, getWatts(row));
         }
     }
 
@@ -201,7 +229,7 @@ public final class Capacity {
     }
 
     /**
-     * Makes pending changes effective where it can, and returns whether it did.
+     * Makes pending changes effective where it can, and returns whether it did. The caller must then {@link #recompute}.
      *
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
      * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
@@ -220,16 +248,14 @@ public final class Capacity {
         if (!confirmsAny || (retaining && hasExcessBelow)) {
             return false;
         }
-        for (int row = 0; retaining && row < horizon.getRowCount(); row++) {
-            retainedWatts.set(row, 0, 0);
-        }
-        retaining = false;
         reservedForecastVersion = ancestorsReservedVersion;
         if (!confirmsOwnChange) {
             return false;
         }
         effectiveVersion = requestedVersion;
-        ownForecast = requestedForecast;
+        ownForecast = ownForecast.narrowTo(requestedForecast);
+        ownWidening = Forecast.EMPTY;
+        confirmedRowCount = 0;
         return true;
     }
 
@@ -246,19 +272,23 @@ public final class Capacity {
 
     void closeSlot() {
 
-        retainedWatts.shiftRows(Horizon.ROWS_PER_SLOT);
+        confirmedLimits.shiftRows(Horizon.ROWS_PER_SLOT);
+        confirmedRowCount = Math.max(0, confirmedRowCount - Horizon.ROWS_PER_SLOT);
     }
 
     public void transfer(Codec codec) {
         limits.transfer(codec);
 
-        retainedWatts.transfer(codec);
+        confirmedLimits.transfer(codec);
+        confirmedRowCount = codec.transfer(confirmedRowCount);
         retaining = codec.transfer(retaining);
         dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
         requestedForecast = requestedForecast.transfer(codec);
         ownForecast = ownForecast.transfer(codec);
         childrenForecast = childrenForecast.transfer(codec);
+        ownWidening = ownWidening.transfer(codec);
+        childrenWidening = childrenWidening.transfer(codec);
         requestedVersion = codec.transfer(requestedVersion);
         effectiveVersion = codec.transfer(effectiveVersion);
         forecastVersion = codec.transfer(forecastVersion);

@@ -1,6 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Signal;
@@ -16,6 +17,10 @@ final class Child {
     private long forecastVersion;
 
     private long coveringVersion;
+
+    /** What the child's forecast has gained since this parent last reserved it. */
+    private Forecast widening = Forecast.EMPTY;
+
     private boolean grantsDeferred;
 
     Child(String id, Horizon horizon) {
@@ -60,7 +65,7 @@ final class Child {
     }
 
     boolean hasPendingRelease(int row) {
-        return getSummary(row, Summary.BAND_RANKS + Summary.BAND_COUNT - 1) == RankHistogram.RELEASE_RANK;
+        return getSummary(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK;
     }
 
     /** Returns whether the target is below the demand at the highest rent. */
@@ -106,21 +111,40 @@ final class Child {
         return getSummary(row, Summary.BAND_POINTS + band);
     }
 
-    /** Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it. */
-    void trackForecast(Capacity capacity) {
+    /** Records that a summary has replaced {@code oldForecast}. */
+    void recordForecastChange(Forecast oldForecast) {
+        widening = widening.plus(link.getIncomingForecast().computeWideningSince(oldForecast));
+    }
+
+    /** Returns the part of the child's forecast that cannot become effective until this parent reserves it. */
+    Forecast getWidening() {
+        return widening.clampToPositive();
+    }
+
+    /**
+     * Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it.
+     *
+     * @return whether this call confirmed it
+     */
+    boolean trackForecast(Capacity capacity) {
         long reportedVersion = link.getIncomingHeader(Summary.Header.FORECAST_VERSION);
         if (reportedVersion > forecastVersion) {
             forecastVersion = reportedVersion;
             coveringVersion = capacity.issueForecastVersion();
-        } else if (capacity.getReservedForecastVersion() >= coveringVersion) {
+        } else if (capacity.getReservedForecastVersion() >= coveringVersion
+                && link.getOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION) != forecastVersion) {
             link.setOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION, forecastVersion);
+            widening = Forecast.EMPTY;
+            return true;
         }
+        return false;
     }
 
     void transfer(Codec codec) {
         link.transfer(codec);
         forecastVersion = codec.transfer(forecastVersion);
         coveringVersion = codec.transfer(coveringVersion);
+        widening = widening.transfer(codec);
         grantsDeferred = codec.transfer(grantsDeferred);
     }
 }

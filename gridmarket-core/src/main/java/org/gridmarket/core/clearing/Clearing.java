@@ -60,7 +60,7 @@ public final class Clearing implements Allocator {
         schedule = new RowSchedule(horizon.getRowCount());
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
-        deadlocks = new DeadlockDetector(boundary, children, sums);
+        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
     }
 
     public void addChildren(List<String> childIds) {
@@ -76,7 +76,7 @@ public final class Clearing implements Allocator {
         children = childrenById.values().toArray(Child[]::new);
         planner = new TargetPlanner(children);
         escrow = new Escrow(boundary, children);
-        deadlocks = new DeadlockDetector(boundary, children, sums);
+        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
     }
 
     public List<String> listChildIds() {
@@ -120,10 +120,14 @@ public final class Clearing implements Allocator {
 
         Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
         RowChange change = new RowChange(child);
+        Forecast oldForecast = link.getIncomingForecast();
         link.receive(update, change::removeOldRow, change::addNewRow);
 
         headerChanged = true;
-        forecastChanged |= update.hasForecast();
+        if (update.hasForecast()) {
+            child.recordForecastChange(oldForecast);
+            forecastChanged = true;
+        }
     }
 
     /** Replaces a row of one child in the sums, and schedules the work that the difference needs. */
@@ -172,8 +176,15 @@ public final class Clearing implements Allocator {
             child.trackForecast(boundary.getCapacity());
         }
         boundary.getCapacity().setChildrenForecast(total);
+        collectWidenings();
         forecastChanged = false;
         return true;
+    }
+
+    private void collectWidenings() {
+        boundary.getCapacity()
+                .setChildrenWidening(
+                        Arrays.stream(children).map(Child::getWidening).reduce(Forecast.EMPTY, Forecast::plus));
     }
 
     @Override
@@ -281,10 +292,15 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
+        boolean forecastConfirmed = false;
         for (Child child : children) {
+            forecastConfirmed |= child.trackForecast(boundary.getCapacity());
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
             }
+        }
+        if (forecastConfirmed) {
+            collectWidenings();
         }
         if (hasAllForecasts()) {
             schedule.runRequests(this::clearRow, this::grantRow);
@@ -294,7 +310,6 @@ public final class Clearing implements Allocator {
             for (int field = Signal.Header.PRESSURE_PERMILLE; field < outlookFields.length; field++) {
                 child.getLink().setOutgoingHeader(field, outlookFields[field]);
             }
-            child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }
     }

@@ -17,11 +17,13 @@ final class DeadlockDetector {
     private final Boundary boundary;
     private final Child[] children;
     private final CurveSums sums;
+    private final Escrow escrow;
 
-    DeadlockDetector(Boundary boundary, Child[] children, CurveSums sums) {
+    DeadlockDetector(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow) {
         this.boundary = boundary;
         this.children = children;
         this.sums = sums;
+        this.escrow = escrow;
     }
 
     /** Returns whether the slot of {@code row} is deadlocked at this market. */
@@ -47,8 +49,13 @@ final class DeadlockDetector {
         return children.length > 0 && (children[0].getLink().getOutgoing(row, Signal.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
+    /**
+     * Returns the headroom that a turn may take. Once a deadlock is signalled, only released allowance counts: a child
+     * would sell what it still holds as soon as the signal ends.
+     */
     private long getHeadroomWatts(int row) {
-        return boundary.getSafeLimit(row) - sums.get(row, Summary.POSITION);
+        long limit = Math.min(boundary.getSafeLimit(row), boundary.getCurtailmentLimit(row));
+        return limit - (isSignalled(row) ? escrow.sumAllowances(row) : sums.get(row, Summary.POSITION));
     }
 
     boolean hasWaitingCurtailment(int row) {

@@ -42,7 +42,7 @@ class CapacityChangeTest {
                 .toList();
     }
 
-    private static void setBaseLoad(TestGrid grid, String nodeId, long watts) {
+    static void setBaseLoad(TestGrid grid, String nodeId, long watts) {
         grid.apply(new Operation.SetBaseLoad(nodeId, List.of(new BaseLoad(toSlotMillis(1), watts))));
     }
 
@@ -171,7 +171,7 @@ class CapacityChangeTest {
     }
 
     /** Returns a 10 kW substation with 10 kW bought on the left, 10 kW sold on the right, and a third, idle feeder. */
-    private static TestGrid createBalancedTree(int shardCount) {
+    static TestGrid createBalancedTree(int shardCount) {
         TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000)
                 .addNode("third", "substation", 40_000)
                 .addDevices("third", "e", "f")
