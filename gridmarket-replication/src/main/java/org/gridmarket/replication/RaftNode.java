@@ -46,6 +46,7 @@ final class RaftNode<C> {
     private final RaftEndpoint endpoint;
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
+private volatile long libraryAppliedIndex;
 
     RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
         this.context = context;
@@ -219,8 +220,10 @@ final class RaftNode<C> {
         return Math.max(node.getLastAppliedLogIndex(), driver.getAppliedIndex());
     }
 
-    @Nullable
-    String getLeaderId() {
+    /** Lets {@link #getStatus} count election and membership entries. It can block on the library's lock. */
+void refreshAppliedIndex() { libraryAppliedIndex = node.getLastAppliedLogIndex(); }
+
+@Nullable String getLeaderId() {
         return endpoint.getLeaderId();
     }
 
@@ -238,8 +241,7 @@ final class RaftNode<C> {
                 members,
                 state == ReplicaStatus.State.LEADER ? listUnresponsiveFollowers(members) : List.of(),
                 storage.getLastPosition().index(),
-                driver.getAppliedIndex(),
-                storage.snapshots().getLatestPosition().index(),
+                Math.max(libraryAppliedIndex, driver.getAppliedIndex()), storage.snapshots().getLatestPosition().index(),
                 describeWait(state, members, leaderId));
     }
 

@@ -229,7 +229,7 @@ final class ReplicaRun<C> {
         long nextScrubNanos = System.nanoTime();
         long delayMillis = 0;
         while (!waitForTermination(delayMillis)) {
-            raftNode.yieldLeadershipIfLagging();
+            raftNode.refreshAppliedIndex();raftNode.yieldLeadershipIfLagging();
             if (System.nanoTime() - nextScrubNanos >= 0) {
                 long scrubDelayNanos = scrubber.verifyNextFile().toNanos();
                 nextScrubNanos = System.nanoTime() + scrubDelayNanos;

@@ -30,16 +30,14 @@ final class ControlChanges {
     private ControlChanges() {}
 
     static ControlChange beginLoad(
-            ControlView view, List<MarketDefinition> markets, Map<String, Long> parameters, long scenarioHash) {
+            ControlView view, List<MarketDefinition> markets, long scenarioHash) {
         if (view.getState().getLoad().getPhase() != Load.Phase.EMPTY) {
             checkSameScenario(view, scenarioHash);
             return NONE;
         }
         MarketDefinitions.toNetwork(markets);
         return startChange(view)
-                .setParameters(Parameters.newBuilder()
-                        .putAllValues(
-                                view.getParameters().withValues(parameters).toMap()))
+                
                 .addAllMarkets(MarketPlacer.placeNetwork(markets, view.getMarketShardIds()))
                 .setLoad(Load.newBuilder().setPhase(Load.Phase.LOADING).setScenarioHash(scenarioHash))
                 .build();

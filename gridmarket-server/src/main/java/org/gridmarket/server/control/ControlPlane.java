@@ -1,5 +1,6 @@
 package org.gridmarket.server.control;
 
+import java.util.concurrent.ExecutionException;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in cluster management. One thread follows the control state. A second reconciles the node's replicas and
- * leaderships with it. A third changes the membership of the shards that the node leads.
+ * leaderships with it. A third changes the membership of the shards that the node leads, and a fourth their parameters.
  */
 public final class ControlPlane implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
@@ -41,12 +42,13 @@ public final class ControlPlane implements AutoCloseable {
     private final ShardHost shardHost;
     private final LocalReplicas replicas;
     private final MembershipReconciler membership;
+private final ParameterReconciler parameters;
     private final FailureDetector failureDetector = new FailureDetector();
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
-    private final ExecutorService threads = Executors.newFixedThreadPool(3, new DefaultThreadFactory("control", true));
+    private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
-    private final Map<String, Long> appliedIndexesByShardId = new HashMap<>();
+    
     private volatile boolean paused;
     private volatile boolean serving;
 
@@ -71,7 +73,7 @@ public final class ControlPlane implements AutoCloseable {
                 () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
         peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
         membership = new MembershipReconciler(peers, createProposer());
-        leaderBalancer = new LeaderBalancer(nodeId, peers);
+        parameters = new ParameterReconciler(createProposer());leaderBalancer = new LeaderBalancer(nodeId, peers);
     }
 
     /** Updates the cache and starts the node's replicas. With an empty disk it blocks until a peer responds. */
@@ -81,7 +83,7 @@ public final class ControlPlane implements AutoCloseable {
         replicas.startAssignedReplicas(getView());
         threads.execute(() -> repeatStep(() -> followChanges(follower)));
         threads.execute(() -> repeatStep(this::reconcileReplicas));
-        threads.execute(() -> repeatStep(this::reconcileMembership));
+        threads.execute(() -> repeatStep(this::reconcileMembership));threads.execute(() -> repeatStep(this::reconcileParameters));
     }
 
     /** Records, for status reports, that the node accepts clients. */
@@ -115,12 +117,9 @@ public final class ControlPlane implements AutoCloseable {
 
     /** Asks every node for its status. It does not need the control shard. */
     CompletableFuture<ClusterStatus> collectStatus() {
-        ControlState state = getView().getState();
-        List<CompletableFuture<NodeStatus>> responses =
-                state.getMembersList().stream().map(this::requestStatus).toList();
+        ControlView view = getView(); List<CompletableFuture<NodeStatus>> responses = view.getState().getMembersList().stream().map(this::requestStatus).toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
-                .thenApply(ignored -> StatusReports.describeCluster(
-                        state, responses.stream().map(CompletableFuture::join).toList()));
+                .thenApply(ignored -> StatusReports.describeCluster(view, responses.stream().map(CompletableFuture::join).toList()));
     }
 
     private CompletableFuture<NodeStatus> requestStatus(Member member) {
@@ -132,7 +131,8 @@ public final class ControlPlane implements AutoCloseable {
     private NodeStatus describeNode() {
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
                 .setPaused(paused)
-                .putAllRecoveryProblems(recoveryProblemsByShardId)
+.putAllParameterHashes(listLeaders().stream().collect(Collectors.toMap(leader -> leader.getReplica().getShardId(), leader -> StatusReports.hashParameters(leader.getState().getParameters()))))
+.putAllRecoveryProblems(recoveryProblemsByShardId)
                 .build();
     }
 
@@ -166,13 +166,13 @@ public final class ControlPlane implements AutoCloseable {
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
-        for (ShardLeader leader : listLeaders()) {
-            if (getView().getShard(leader.getReplica().getShardId()).getForming()) {
-                membership.finishForming(leader);
-            }
-        }
-        replaceDeadNodes(logs);
-    }
+        replaceDeadNodes(logs); }
+
+private void reconcileParameters() throws InterruptedException {
+ControlView view = getView();
+for (ShardLeader leader : listLeaders()) { parameters.reconcileShard(leader, view); }
+try { cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS).get(); } catch (ExecutionException exception) { throw new IllegalStateException(exception); }
+}
 
     private void replaceDeadNodes(Map<Integer, ReplicatedLog<?>> logs) throws InterruptedException {
         List<String> deadNodeIds = failureDetector.listDeadNodeIds(
@@ -194,10 +194,7 @@ public final class ControlPlane implements AutoCloseable {
         for (ShardReplica replica : shardHost.listReplicas()) {
             replica.setPaused(paused);
             ReplicaStatus status = replica.getLog().getStatus();
-            // An election appends an entry that the applied index does not count, so a constant index also means done.
-            Long previousIndex = appliedIndexesByShardId.put(status.groupId(), status.appliedIndex());
-            boolean hasApplied = status.appliedIndex() == status.lastLogIndex()
-                    || Objects.equals(previousIndex, status.appliedIndex());
+boolean hasApplied = status.appliedIndex() == status.lastLogIndex();
             if (paused && hasApplied && status.snapshotIndex() < status.lastLogIndex()) {
                 replica.getLog().takeSnapshot();
             }

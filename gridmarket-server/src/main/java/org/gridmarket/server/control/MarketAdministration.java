@@ -1,5 +1,6 @@
 package org.gridmarket.server.control;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,25 +23,27 @@ import org.gridmarket.protocol.control.MarketAssignment;
  * repeating an interrupted call completes it. The methods block.
  */
 final class MarketAdministration {
-    private final ControlProposer proposer;
-    private final Operations operations;
+private static final Duration PARAMETER_WAIT = Duration.ofSeconds(5);
+private static final long POLL_INTERVAL_MILLIS = 50;
 
-    MarketAdministration(ControlProposer proposer, Operations operations) {
-        this.proposer = proposer;
-        this.operations = operations;
-    }
+private final ControlPlane control;
+private final ControlProposer proposer;
+private final Operations operations;
 
-    /** Sends the parameters until they are still the latest afterwards, so concurrent calls leave all shards equal. */
-    ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
-        ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
-        MarketParameters sent;
-        do {
-            sent = latest.getParameters();
-            Futures.await(operations.apply(new Operation.Configure(sent)));
-            latest = proposer.readLatestView();
-        } while (!latest.getParameters().equals(sent));
-        return latest;
-    }
+MarketAdministration(ControlPlane control, ControlProposer proposer, Operations operations) {
+this.control = control; this.proposer = proposer; this.operations = operations; }
+
+/** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
+ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
+ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
+long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
+while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) { Thread.sleep(POLL_INTERVAL_MILLIS); }
+return latest;
+}
+
+private boolean hasOutdatedShard() {
+return control.collectStatus().join().getShardsList().stream().anyMatch(shard -> shard.getProblemsList().contains(StatusReports.OUTDATED_PARAMETERS));
+}
 
     /** Attaches the feeder last, because its parent grants nothing from then until the feeder has reported. */
     ControlView addFeeder(AddFeederRequest request) throws InterruptedException {

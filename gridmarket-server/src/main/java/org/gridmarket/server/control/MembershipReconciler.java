@@ -48,24 +48,6 @@ final class MembershipReconciler {
         }
     }
 
-    /** Gives a new shard the cluster's parameters, and then opens it to markets. */
-    void finishForming(ShardLeader leader) throws InterruptedException {
-        int shardId = leader.getReplica().getShardId();
-        MarketParameters parameters = proposer.readLatestView().getParameters();
-        OperationBatch batch = OperationBatch.newBuilder()
-                .addOperations(OperationCodec.encode(new Operation.Configure(parameters))
-                        .toByteString())
-                .build();
-        CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
-        try {
-            if (leader.offerOperations(batch, result) && result.get().getAppliedCount() == 1) {
-                proposer.updateState(view -> MembershipChanges.finishForming(view, shardId, parameters));
-            }
-        } catch (ExecutionException exception) {
-            LOGGER.warn("Cannot configure the new shard {}: {}", shardId, exception.getMessage());
-        }
-    }
-
     private void startChangeIfNeeded(ShardAssignment shard, ReplicatedLog<?> log) throws InterruptedException {
         ReplicaStatus status = log.getStatus();
         Set<String> memberIds = Set.copyOf(status.members());

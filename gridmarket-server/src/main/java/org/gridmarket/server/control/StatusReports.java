@@ -1,5 +1,9 @@
 package org.gridmarket.server.control;
 
+import org.gridmarket.core.config.MarketParameters;
+import java.util.Arrays;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.config.Parameter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +27,9 @@ import org.gridmarket.server.shard.ShardLeader;
 
 /** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
 final class StatusReports {
-    private StatusReports() {}
+    static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
+
+private StatusReports() {}
 
     static NodeStatus describeNode(boolean serving, ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
         NodeStatus.Builder node = NodeStatus.newBuilder()
@@ -34,7 +40,7 @@ final class StatusReports {
         return node.build();
     }
 
-    static ClusterStatus describeCluster(ControlState state, List<NodeStatus> nodes) {
+    static ClusterStatus describeCluster(ControlView view, List<NodeStatus> nodes) { ControlState state = view.getState(); long parameterHash = hashParameters(view.getParameters());
         Map<String, NodeStatus> nodesById =
                 nodes.stream().collect(Collectors.toMap(node -> node.getMember().getId(), node -> node));
         Map<Integer, Integer> marketCounts = state.getMarketsList().stream()
@@ -51,13 +57,19 @@ final class StatusReports {
                         .distinct()
                         .toList());
         for (ShardAssignment shard : state.getShardsList()) {
-            cluster.addShards(
-                    describeShard(shard, nodesById).setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
+            ShardStatus.Builder status = describeShard(shard, nodesById);
+NodeStatus leaderNode = nodesById.getOrDefault(status.getLeaderNodeId(), NodeStatus.getDefaultInstance());
+if (leaderNode.getParameterHashesOrDefault(shard.getId(), parameterHash) != parameterHash) { status.addProblems(OUTDATED_PARAMETERS); }
+cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();
     }
 
-    static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
+    static long hashParameters(MarketParameters parameters) {
+return Arrays.stream(Parameter.values()).mapToLong(parameters::get).reduce(0, Hashing::combine);
+}
+
+static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
         return node.getReplicasList().stream()
                 .filter(replica -> replica.getShardId() == shardId)
                 .findFirst();

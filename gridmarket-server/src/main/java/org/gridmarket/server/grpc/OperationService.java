@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import org.gridmarket.core.InvalidInputException;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,10 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     public void applyOperations(ApplyOperationsRequest request, StreamObserver<ApplyOperationsResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
-            ShardLeader leader = host.requireLeader(request.getShardId());
+            if (request.getOperationsList().stream().anyMatch(OperationProto.Operation::hasConfigure)) {
+throw new InvalidInputException("a shard takes its parameters from the control state; call SetParameters");
+}
+ShardLeader leader = host.requireLeader(request.getShardId());
             List<String> deviceIds = request.getOperationsList().stream()
                     .flatMap(OperationService::streamEnrolledIds)
                     .toList();

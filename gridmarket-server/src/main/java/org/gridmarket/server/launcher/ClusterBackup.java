@@ -1,5 +1,8 @@
 package org.gridmarket.server.launcher;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.gridmarket.client.ClientException;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -54,8 +57,7 @@ public record ClusterBackup(Path directory) {
         }
     }
 
-    private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export)
-            implements SnapshotSupplier {
+private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export) implements SnapshotSupplier {
         @Override
         public ByteString getManifest() {
             return export.getData();
@@ -74,63 +76,56 @@ public record ClusterBackup(Path directory) {
             return response.getData();
         }
 
-        void closeExport() {
-            Futures.await(cluster.callNode(nodeId, NodeRequest.newBuilder().setCloseExportId(export.getExportId())));
-        }
-    }
+/** Never fails, because a node that cannot be reached releases the export by itself. */
+CompletableFuture<?> closeExport() {
+return cluster.callNode(nodeId, NodeRequest.newBuilder().setCloseExportId(export.getExportId())).exceptionally(failure -> NodeResponse.getDefaultInstance());
+}
+}
 
-    /** Copies a running cluster, and returns the shard count. The copy has everything acknowledged before the call. */
-    public int writeBackup(ClusterMaintenance cluster) throws IOException {
-        if (Files.exists(directory)) {
-            throw new InvalidInputException("output directory " + directory + " already exists");
-        }
-        long deadlineNanos = 0;
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return copyCluster(cluster);
-            } catch (ExportLostException exception) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-                if (attempt == 1) {
-                    deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-                } else if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new ClusterException(
-                            "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
-                }
-            } catch (IOException | RuntimeException exception) {
-                // An audit of part of the shards could pass, so no partial backup may remain.
-                if (Files.exists(directory)) {
-                    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-                }
-                throw exception;
-            }
-        }
-    }
+/** Copies a running cluster, and returns the shard count. The copy has everything acknowledged before the call. */
+public int writeBackup(ClusterMaintenance cluster) throws IOException {
+if (Files.exists(directory)) { throw new InvalidInputException("output directory " + directory + " already exists"); }
+if (cluster.readState().getLoad().getPhase() != Load.Phase.LOADED) { throw new InvalidInputException("the cluster's load has not finished"); }
+long deadlineNanos = 0;
+for (int attempt = 1; ; attempt++) {
+try { return copyOrDelete(cluster); } catch (ExportLostException | ClientException exception) {
+if (exception instanceof ClientException failure && failure.getKind() != ClientException.Kind.UNAVAILABLE) { throw exception; }
+if (attempt == 1) { deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos(); } else if (System.nanoTime() - deadlineNanos > 0) {
+throw new ClusterException("the backup failed " + attempt + " times; " + exception.getMessage(), exception);
+}
+}
+}
+}
 
-    private int copyCluster(ClusterMaintenance cluster) throws IOException {
-        ControlState before = cluster.readState();
-        if (before.getLoad().getPhase() != Load.Phase.LOADED) {
-            throw new InvalidInputException("the cluster's load has not finished");
-        }
-        Map<Integer, RemoteSnapshot> snapshots = exportSnapshots(cluster);
-        ControlState state = cluster.readState();
-        // A market that moved between two snapshots would be in both or in neither.
-        if (!state.getMarketsList().equals(before.getMarketsList())
-                || state.getMarketsList().stream()
-                        .anyMatch(market -> market.getMove().getRunning())
-                || !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
-            snapshots.values().forEach(RemoteSnapshot::closeExport);
-            throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
-        }
-        PrivateFiles.createDirectories(directory);
-        try {
-            importSnapshots(snapshots);
-        } catch (ExportLostException exception) {
-            snapshots.values().forEach(RemoteSnapshot::closeExport);
-            throw exception;
-        }
-        ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
-        return snapshots.size();
-    }
+private int copyOrDelete(ClusterMaintenance cluster) throws IOException {
+Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
+try {
+copyCluster(cluster, snapshots);
+return snapshots.size();
+} catch (IOException | RuntimeException exception) {
+// An audit of part of the shards could pass, so no partial backup may remain.
+if (Files.exists(directory)) { MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE); }
+throw exception;
+} finally {
+snapshots.values().stream().map(RemoteSnapshot::closeExport).toList().forEach(CompletableFuture::join);
+}
+}
+
+/** Adds each export that it opens to {@code snapshots}. */
+private void copyCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) throws IOException {
+ControlState before = cluster.readState();
+exportSnapshots(cluster, snapshots);
+ControlState state = cluster.readState();
+// A market that moved between two snapshots would be in both or in neither.
+if (!state.getMarketsList().equals(before.getMarketsList())
+|| state.getMarketsList().stream().anyMatch(market -> market.getMove().getRunning())
+|| !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
+throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
+}
+PrivateFiles.createDirectories(directory);
+importSnapshots(snapshots);
+ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
+}
 
     /** Returns or throws only after all copying has ended, so that the caller may delete the files. */
     private void importSnapshots(Map<Integer, RemoteSnapshot> snapshots) throws IOException {
@@ -141,7 +136,7 @@ public record ClusterBackup(Path directory) {
                 if (firstFailure.get() == null) {
                     ReplicaDirectories.importSnapshot(
                             getLogDirectory(shardId), ReplicaDirectories.BACKUP_OWNER_ID, snapshot);
-                    snapshot.closeExport();
+                    
                 }
             } catch (IOException | RuntimeException | Error failure) {
                 firstFailure.compareAndSet(null, failure);
@@ -214,8 +209,7 @@ public record ClusterBackup(Path directory) {
     }
 
     /** Starts all snapshots at once, so that the shards' states are close in time. */
-    private static Map<Integer, RemoteSnapshot> exportSnapshots(ClusterMaintenance cluster) {
-        Map<Integer, CompletableFuture<RemoteSnapshot>> requests = new TreeMap<>();
+    private static void exportSnapshots(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) { List<CompletableFuture<Void>> requests = new ArrayList<>();
         for (ShardStatus shard : awaitLeaders(cluster)) {
             int shardId = shard.getAssignment().getId();
             String leaderId = shard.getLeaderNodeId();
@@ -223,14 +217,11 @@ public record ClusterBackup(Path directory) {
                 throw new ClusterException("shard " + shardId + " has no leader");
             }
             if (shardId != CellLayout.CONTROL_SHARD_ID) {
-                requests.put(
-                        shardId,
+                requests.add(
                         cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
-                                .thenApply(export -> new RemoteSnapshot(cluster, leaderId, export)));
+                                .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
             }
         }
-        Map<Integer, RemoteSnapshot> snapshots = new TreeMap<>();
-        requests.forEach((shardId, request) -> snapshots.put(shardId, Futures.await(request)));
-        return snapshots;
+        Futures.await(CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new)));
     }
 }

@@ -1,5 +1,8 @@
 package org.gridmarket.server.launcher;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.gridmarket.client.ClientException;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ import org.gridmarket.server.security.PrivateFiles;
 public final class ClusterMaintenance {
     private final GridClient client;
     private final ClusterMonitor monitor;
+private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
 
     public ClusterMaintenance(GridClient client) {
         this(client, () -> {});
@@ -117,11 +121,15 @@ public final class ClusterMaintenance {
                 MaintenanceGrpc.getCallNodeMethod(), request.setNodeId(nodeId).build());
     }
 
-    /** Asks the node itself, because one forwarding node would limit the speed of the whole backup. */
+    /** Asks the node itself if this host can reach it, because one forwarding node would limit the speed of the whole backup. */
     NodeResponse readExport(String nodeId, ExportRead.Builder read) {
         NodeRequest request =
                 NodeRequest.newBuilder().setNodeId(nodeId).setReadExport(read).build();
-        return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request));
+        if (!unreachableNodeIds.contains(nodeId)) {
+try { return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request)); }
+catch (ClientException exception) { unreachableNodeIds.add(nodeId); }
+}
+return Futures.await(callNode(nodeId, request.toBuilder()));
     }
 
     ClusterStatus readStatus() {

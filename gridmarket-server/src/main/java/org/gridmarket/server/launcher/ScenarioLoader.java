@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.protocol.control.Parameters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,13 +50,18 @@ public final class ScenarioLoader {
      * when every market that has supply quotes. A cluster that already holds the scenario is left as it is.
      */
     public void loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
-        monitor.awaitHealthy();
+        if (monitor.awaitHealthy().getLoad().getPhase() == Load.Phase.EMPTY) {
+Parameters parameters = Parameters.newBuilder().putAllValues(scenario.getParameters().toMap()).build();
+Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
+}
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
             return;
         }
-        long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
+        // A status that shows the load also lists each shard that lacks the parameters.
+monitor.awaitStatus(status -> status.getLoad().getPhase() == Load.Phase.EMPTY ? List.of("the load has not begun") : ClusterMonitor.listProblems(status));
+long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         List<Operation.OnMarket> knownOperations = scenario.getTimedOperations().stream()
                 .filter(entry -> entry.timeMillis() <= nowMillis)
                 .map(TimedOperation::operation)
@@ -91,7 +97,7 @@ public final class ScenarioLoader {
     private BeginLoadRequest createBeginRequest() {
         BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder()
                 .setScenarioHash(scenarioHash)
-                .putAllParameters(scenario.getParameters().toMap());
+                ;
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             request.addMarkets(MarketDefinitions.fromNode(node, deviceCountsByFeederId.getOrDefault(node.id(), 0)));
         }
@@ -137,7 +143,8 @@ public final class ScenarioLoader {
         }
 
         void addOperation(Operation operation) {
-            batch.add(operation);
+            if (operation instanceof Operation.Configure) { return; }
+batch.add(operation);
             rowCount += countRows(operation);
             if (rowCount >= BATCH_ROW_COUNT) {
                 sendBatch();

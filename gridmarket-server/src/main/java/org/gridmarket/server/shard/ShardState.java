@@ -1,5 +1,6 @@
 package org.gridmarket.server.shard;
 
+import org.gridmarket.core.config.MarketParameters;
 import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -20,11 +21,12 @@ public final class ShardState {
     private final DeviceHistory deviceHistory;
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
+private volatile MarketParameters parameters;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
         this.handoff = applier.getView().handoff();
-        this.history = history;
+        this.parameters = applier.getView().queries().getParameters();this.history = history;
         this.deviceHistory = new DeviceHistory(history);
     }
 
@@ -36,7 +38,10 @@ public final class ShardState {
         return handoff.getMinRoutingVersion();
     }
 
-    public History getHistory() {
+    /** Returns the parameters as of the last applied entry. It takes no lock. */
+public MarketParameters getParameters() { return parameters; }
+
+public History getHistory() {
         return history;
     }
 
@@ -71,7 +76,8 @@ public final class ShardState {
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
             history.append(outcome.records());
-            applier = current;
+            if (entry.getOperationBatchesCount() > 0) { parameters = current.getView().queries().getParameters(); }
+applier = current;
             return outcome;
         } finally {
             lock.unlock();

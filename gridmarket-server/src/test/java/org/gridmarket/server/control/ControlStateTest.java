@@ -54,11 +54,10 @@ class ControlStateTest {
     @Test
     void aLoadResumesOnlyWithTheSameScenarioAndFixesTheSlotLength() {
         ControlView view =
-                INITIAL.applyChange(ControlChanges.beginLoad(INITIAL, List.of(ROOT), Map.of("gate_seconds", 77L), 7));
-        assertThat(view.getParameters().toMap()).containsEntry("gate_seconds", 77L);
+                INITIAL.applyChange(ControlChanges.beginLoad(INITIAL, List.of(ROOT), 7));
 
-        assertThat(ControlChanges.beginLoad(view, List.of(ROOT), Map.of(), 7)).isEqualTo(ControlChanges.NONE);
-        assertThatThrownBy(() -> ControlChanges.beginLoad(view, List.of(ROOT), Map.of(), 8))
+        assertThat(ControlChanges.beginLoad(view, List.of(ROOT), 7)).isEqualTo(ControlChanges.NONE);
+        assertThatThrownBy(() -> ControlChanges.beginLoad(view, List.of(ROOT), 8))
                 .hasMessageContaining("another network");
         assertThatThrownBy(() -> ControlChanges.setParameters(view, Map.of("slot_minutes", 15L)))
                 .hasMessageContaining("slot_minutes cannot change");
@@ -68,7 +67,7 @@ class ControlStateTest {
     void invalidNetworksAndTokensAreRefused() {
         MarketDefinition ownParent = ROOT.toBuilder().setParentId("g").build();
 
-        assertThatThrownBy(() -> ControlChanges.beginLoad(INITIAL, List.of(ownParent), Map.of(), 7))
+        assertThatThrownBy(() -> ControlChanges.beginLoad(INITIAL, List.of(ownParent), 7))
                 .hasMessageContaining("cycle");
         assertThatThrownBy(() -> ControlChanges.createToken(INITIAL, createToken("operator", Role.READ_ONLY)))
                 .hasMessageContaining("already exists");

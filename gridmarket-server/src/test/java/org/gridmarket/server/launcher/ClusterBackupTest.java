@@ -1,5 +1,8 @@
 package org.gridmarket.server.launcher;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.server.audit.Audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
@@ -38,7 +41,30 @@ class ClusterBackupTest {
         assertThat(statusCount).hasValueGreaterThan(LEADERLESS_STATUS_COUNT);
     }
 
-    private ClusterStatus hideLeaders(ClusterStatus status) {
+    @Test
+void readsThroughAPeerFromALeaderThatItsHostCannotReach(@TempDir Path directory) throws Exception {
+try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK)) {
+AddressBlocker blocker = new AddressBlocker(cluster.getClusterFile().nodes().get(2).grpcAddress(), new AtomicInteger());
+ClientOptions options = ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(3)).withChannelCustomizer(channel -> channel.intercept(blocker));
+try (GridClient client = GridClient.create(options)) {
+assertThat(new ClusterBackup(directory.resolve("backup")).writeBackup(new ClusterMaintenance(client))).isEqualTo(3);
+}
+assertThat(blocker.blockedCount()).hasPositiveValue();
+}
+assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples()).isEmpty();
+}
+
+/** Makes every call to {@code address} time out at once. */
+private record AddressBlocker(String address, AtomicInteger blockedCount) implements ClientInterceptor {
+@Override
+public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+if (!next.authority().equals(address)) { return next.newCall(method, options); }
+blockedCount.incrementAndGet();
+return next.newCall(method, options.withDeadlineAfter(-1, TimeUnit.SECONDS));
+}
+}
+
+private ClusterStatus hideLeaders(ClusterStatus status) {
         ClusterStatus.Builder result = status.toBuilder();
         if (statusCount.incrementAndGet() <= LEADERLESS_STATUS_COUNT) {
             result.getShardsBuilderList().forEach(ShardStatus.Builder::clearLeaderNodeId);

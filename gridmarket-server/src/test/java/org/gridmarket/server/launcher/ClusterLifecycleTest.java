@@ -1,5 +1,8 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.protocol.control.Parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
@@ -65,7 +68,29 @@ class ClusterLifecycleTest {
     }
 
     @Test
-    void anInterruptedLoadNeedsItsScenarioAndThenCompletes() throws Exception {
+void aCellThatWasDownAppliesAParameterChangeByItself() throws Exception {
+try (LocalCluster cluster = InProcessCluster.start(directory, 6, SCENARIO, TestClusters.CLOCK);
+GridClient client = GridClient.create(cluster.getClusterFile())) {
+List<String> stoppedIds = List.of("node-4", "node-5", "node-6");
+for (String nodeId : stoppedIds) { cluster.stopNode(nodeId); }
+Parameters override = Parameters.newBuilder().putValues(Parameter.GATE_SECONDS.getKey(), 77).build();
+client.callAnyNode(ControlGrpc.getSetParametersMethod(), override).join();
+assertThat(readGateSeconds(client, 1)).isEqualTo(77);
+
+for (String nodeId : stoppedIds) { cluster.startNode(nodeId); }
+cluster.awaitHealthy();
+
+assertThat(List.of(4, 5, 6)).map(shardId -> readGateSeconds(client, shardId)).containsOnly(77L);
+assertThatThrownBy(() -> Futures.await(client.getOperations().apply(new Operation.Configure(SCENARIO.getParameters())))).hasMessageContaining("call SetParameters");
+}
+}
+
+private static long readGateSeconds(GridClient client, int shardId) {
+return client.getQueries().getShard(shardId).join().parameters().get(Parameter.GATE_SECONDS);
+}
+
+@Test
+void anInterruptedLoadNeedsItsScenarioAndThenCompletes() throws Exception {
         LocalClusterOptions options = TestClusters.createOptions(directory);
         Scenario failing = Reflection.newProxy(Scenario.class, (proxy, method, arguments) -> {
             if (method.getName().equals("forEachSetupOperation")) {
@@ -80,7 +105,7 @@ class ClusterLifecycleTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             // A resumed load repeats the operations that were already applied.
             SCENARIO.forEachSetupOperation(
-                    operation -> client.getOperations().apply(operation).join());
+                    operation -> { if (operation instanceof Operation.OnMarket) { client.getOperations().apply(operation).join(); } });
             TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "order"));
             assertThat(client.getQueries().listDevices("north-1").join()).hasSize(2);
         }
