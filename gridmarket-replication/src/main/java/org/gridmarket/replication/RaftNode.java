@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import org.gridmarket.replication.proto.ProbeRequest;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -46,6 +47,8 @@ final class RaftNode<C> {
     private final RaftEndpoint endpoint;
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
+private final SnapshotOffer snapshotOffer;
+/** A copy for {@link #getStatus}. It counts election and membership entries too. */
 private volatile long libraryAppliedIndex;
 
     RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
@@ -56,7 +59,7 @@ private volatile long libraryAppliedIndex;
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
         this.endpoint = new RaftEndpoint(context, node, gate);
         this.pendingAppends = new PendingAppends<>(stateMachine);
-        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
+        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -143,7 +146,7 @@ private volatile long libraryAppliedIndex;
      * backlog to campaign. The library transfers no leadership before the backlog is applied.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The next call asks again.
-    void yieldLeadershipIfLagging() {
+    private void yieldLeadershipIfLagging() {
         if (!node.isLeader(false) || driver.isLeading()) {
             return;
         }
@@ -192,14 +195,14 @@ private volatile long libraryAppliedIndex;
 
     /** Blocks on the disk. */
     ByteString readSnapshot(SnapshotReadRequest request) {
-        return SnapshotTransfer.serveRead(context, request);
+        snapshotOffer.recordUse();return SnapshotTransfer.serveRead(context, request);
     }
 
     /**
      * Reports once the entries now in memory are durable. The prober may have acknowledged one of them before it
      * restarted, and a leader still counts that acknowledgment.
      */
-    ProbeReport createReport() {
+    ProbeReport createReport(ProbeRequest request) {
         long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT_NANOS;
         long lastIndex = node.getLastLogIndex();
         while (context.storage().getLastPosition().index() < Math.min(lastIndex, node.getLastLogIndex())) {
@@ -209,10 +212,9 @@ private volatile long libraryAppliedIndex;
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
-        return ReportSet.createReport(context.storage()).toBuilder()
-                .setRejoined(rejoined)
-                .setAppliedIndex(getAppliedIndex())
-                .build();
+        ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder().setRejoined(rejoined).setLeading(driver.isLeading()).setAppliedIndex(getAppliedIndex());
+if (request.hasSnapshotInquiry()) { snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report); }
+return report.build();
     }
 
     /** The library advances its index once per batch of entries, and the driver sees no membership entries. */
@@ -220,8 +222,12 @@ private volatile long libraryAppliedIndex;
         return Math.max(node.getLastAppliedLogIndex(), driver.getAppliedIndex());
     }
 
-    /** Lets {@link #getStatus} count election and membership entries. It can block on the library's lock. */
-void refreshAppliedIndex() { libraryAppliedIndex = node.getLastAppliedLogIndex(); }
+    /** Runs the periodic work. It can block on the library's lock. */
+void runMaintenance() {
+libraryAppliedIndex = node.getLastAppliedLogIndex();
+snapshotOffer.releaseIfIdle();
+yieldLeadershipIfLagging();
+}
 
 @Nullable String getLeaderId() {
         return endpoint.getLeaderId();

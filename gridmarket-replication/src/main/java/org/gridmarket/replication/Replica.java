@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import org.gridmarket.replication.proto.ProbeRequest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -93,8 +94,7 @@ final class Replica<C> implements ReplicatedLog<C> {
                         + (isClosed() ? " is closed" : " is waiting for " + run.describeWait()));
     }
 
-    ProbeReport createReport() {
-        return run.createReport();
+    ProbeReport createReport(ProbeRequest request) { return run.createReport(request);
     }
 
     @Override
@@ -159,7 +159,10 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
-    public ReplicaStatus getStatus() {
+public boolean isElected() { return config.transport().getNodeId().equals(getLeaderHint()); }
+
+@Override
+public ReplicaStatus getStatus() {
         return isClosed() ? run.getStoppedStatus(true) : run.getStatus();
     }
 

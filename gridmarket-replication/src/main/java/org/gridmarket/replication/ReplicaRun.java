@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import org.gridmarket.replication.proto.ProbeRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -65,10 +66,13 @@ final class ReplicaRun<C> {
         try (DirectoryLock lock = DirectoryLock.acquire(config.directory());
                 Closeable storageCloser = this::closeStorage) {
             loadStorage();
-            RejoinTarget target = waitForReports();
-            if (target != null) {
-                runRaft(prepareStorage(target), target);
-            }
+            ReportSet reports = waitForReports(); if (reports != null) {
+RejoinTarget target = reports.computeTarget();
+ReplicaContext context = createContext(prepareStorage(target));
+missingMembers = List.of();
+waitingFor = "a peer's snapshot";
+SnapshotPull.pullIfQuicker(context, reports);
+runRaft(context, target); }
         } catch (IOException | InterruptedException | RuntimeException | Error e) {
             terminate(e);
         }
@@ -124,7 +128,7 @@ final class ReplicaRun<C> {
     }
 
     /** Returns null if the run ended first. */
-    private @Nullable RejoinTarget waitForReports() {
+    private @Nullable ReportSet waitForReports() {
         PeerProber prober = new PeerProber(config.transport(), config.groupId());
         ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
         do {
@@ -136,8 +140,7 @@ final class ReplicaRun<C> {
                     && (damage == null
                             || isOverridden
                             || reports.computeTarget().position().isAtLeast(damage.lastPosition()))) {
-                return reports.computeTarget();
-            }
+                return reports; }
             missingMembers = reports.listMissingMembers();
             waitingFor = (hasReports ? "a peer with a log as complete as its own" : reports.describeWait())
                     + (damage == null ? "" : ", to repair " + damage.cause().getMessage());
@@ -175,8 +178,7 @@ final class ReplicaRun<C> {
             damage = null;
             prepared = openStorage();
         }
-        // A recorded vote for itself makes the replica refuse every candidate of that term.
-        prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
+        
         return prepared;
     }
 
@@ -185,19 +187,21 @@ final class ReplicaRun<C> {
                 && RecoveryEpochs.isInLaterEpoch(target.position().term(), lastPosition.term());
     }
 
-    private void runRaft(ReplicaStorage prepared, RejoinTarget target) throws InterruptedException {
-        missingMembers = List.of();
-        waitingFor = "its snapshot to load";
-        RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
-        ReplicaContext context = new ReplicaContext(
+    private ReplicaContext createContext(ReplicaStorage prepared) { return new ReplicaContext(
                 config.groupId(),
                 config.transport(),
                 config.options().electionTimeout(),
                 config.workers(),
                 prepared,
                 config.stateMachine().getRulesVersion(),
-                termination);
-        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
+                termination); }
+
+private void runRaft(ReplicaContext context, RejoinTarget target) throws IOException, InterruptedException {
+ReplicaStorage prepared = context.storage();
+// A recorded vote for itself makes the replica refuse every candidate of that term.
+prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
+waitingFor = "its snapshot to load"; RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
+RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
         try {
             raftNode.start();
             node = raftNode;
@@ -229,7 +233,7 @@ final class ReplicaRun<C> {
         long nextScrubNanos = System.nanoTime();
         long delayMillis = 0;
         while (!waitForTermination(delayMillis)) {
-            raftNode.refreshAppliedIndex();raftNode.yieldLeadershipIfLagging();
+            raftNode.runMaintenance();
             if (System.nanoTime() - nextScrubNanos >= 0) {
                 long scrubDelayNanos = scrubber.verifyNextFile().toNanos();
                 nextScrubNanos = System.nanoTime() + scrubDelayNanos;
@@ -252,12 +256,12 @@ final class ReplicaRun<C> {
     }
 
     /** A replica reports while it probes and after it has failed, but not while its data is unloaded or damaged. */
-    ProbeReport createReport() {
+    ProbeReport createReport(ProbeRequest request) {
         RaftNode<C> raftNode = node;
         if (storage == null || termination.getNow(null) instanceof CorruptDataException) {
             throw new IllegalStateException("the replica of group " + config.groupId() + " has no readable log");
         }
-        return raftNode != null ? raftNode.createReport() : ReportSet.createReport(storage);
+        return raftNode != null ? raftNode.createReport(request) : ReportSet.createReport(storage);
     }
 
     ReplicaStatus getStatus() {

@@ -92,7 +92,7 @@ public final class ReplicationHost implements AutoCloseable {
 
     private CompletableFuture<ByteString> handleProbe(ProbeRequest request) throws IOException {
         Replica<?> replica = getReplica(request.getGroupId());
-        return submitPeerRead(() -> replica.createReport().toBuilder()
+        return submitPeerRead(() -> replica.createReport(request).toBuilder()
                 .setNonce(request.getNonce())
                 .build()
                 .toByteString());

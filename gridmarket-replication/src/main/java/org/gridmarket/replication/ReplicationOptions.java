@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 
 /**
@@ -10,20 +11,23 @@ import java.time.Duration;
  * @param snapshotEntryCount a snapshot is also taken after about this many entries
  * @param archiveRetention the minimum uptime for which compacted entries remain available for replay
  * @param scrubBytesPerSecond the rate at which each replica verifies its retained files
+ * @param maxCatchUpReplay a starting replica copies a peer's snapshot only if its entries would take more CPU time than this
  */
 public record ReplicationOptions(
         Duration electionTimeout,
         long snapshotLogBytes,
         long snapshotEntryCount,
         Duration archiveRetention,
-        long scrubBytesPerSecond) {
+        long scrubBytesPerSecond,
+Duration maxCatchUpReplay) {
     /** The system properties {@code gridmarket.replication.<name>} override the values named here. */
     public static final ReplicationOptions DEFAULTS = new ReplicationOptions(
             Duration.ofMillis(readProperty("electionTimeoutMillis", 1000)),
             readProperty("snapshotLogBytes", 128L << 20),
             readProperty("snapshotEntryCount", 50_000),
-            Duration.ofDays(readProperty("archiveRetentionDays", 7)),
-            readProperty("scrubBytesPerSecond", 8 << 20));
+            Duration.ofSeconds(readProperty("archiveRetentionSeconds", TimeUnit.DAYS.toSeconds(readProperty("archiveRetentionDays", 7)))),
+            readProperty("scrubBytesPerSecond", 8 << 20),
+Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)));
 
     public ReplicationOptions {
         requirePositive("electionTimeout", electionTimeout.toMillis());
@@ -35,17 +39,19 @@ public record ReplicationOptions(
 
     public ReplicationOptions withElectionTimeout(Duration timeout) {
         return new ReplicationOptions(
-                timeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond);
+                timeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
     }
 
     public ReplicationOptions withSnapshotThresholds(long logBytes, long entryCount) {
-        return new ReplicationOptions(electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond);
+        return new ReplicationOptions(electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
     }
 
     public ReplicationOptions withArchiveRetention(Duration retention) {
         return new ReplicationOptions(
-                electionTimeout, snapshotLogBytes, snapshotEntryCount, retention, scrubBytesPerSecond);
+                electionTimeout, snapshotLogBytes, snapshotEntryCount, retention, scrubBytesPerSecond, maxCatchUpReplay);
     }
+
+public ReplicationOptions withMaxCatchUpReplay(Duration replay) { return new ReplicationOptions(electionTimeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, replay); }
 
     private static long readProperty(String name, long defaultValue) {
         String key = "gridmarket.replication." + name;

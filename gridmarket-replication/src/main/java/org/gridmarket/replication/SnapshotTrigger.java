@@ -12,17 +12,22 @@ final class SnapshotTrigger {
     private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Bounds the cost of a large state's snapshots, at the price of a longer replay. */
-    private static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
+    static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
     private static final int LEADER_BYTES_FACTOR = 4;
-    private static final int OVERDUE_FACTOR = 16;
+    /** A transfer writes, copies and loads the state. */
+private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
+private static final int OVERDUE_FACTOR = 16;
 
     private final ReplicationOptions options;
     private double jitterFactor;
     private long byteCount;
     private long entryCount;
-    private volatile long applyNanos;
+    private long applyNanos;
     private volatile long snapshotNanos;
+private long meanEntryNanos;
+/** The part of {@link #applyNanos} that the entries before the last capture would not have needed. */
+private volatile long excessNanos;
 
     SnapshotTrigger(ReplicationOptions options) {
         this.options = options;
@@ -31,7 +36,7 @@ final class SnapshotTrigger {
 
     void resetThresholds() {
         jitterFactor = ThreadLocalRandom.current().nextDouble(1 - JITTER, 1 + JITTER);
-        byteCount = 0;
+        meanEntryNanos = applyNanos / Math.max(1, entryCount);excessNanos = 0;byteCount = 0;
         entryCount = 0;
         applyNanos = 0;
     }
@@ -42,18 +47,21 @@ final class SnapshotTrigger {
                 || entryCount / OVERDUE_FACTOR >= options.snapshotEntryCount();
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes applyNanos.
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes excessNanos.
     void recordEntry(int sizeBytes, long cpuNanos) {
         byteCount += sizeBytes;
         entryCount++;
-        applyNanos += cpuNanos;
+        applyNanos += cpuNanos;excessNanos += cpuNanos - meanEntryNanos;
     }
 
     /** Records the CPU time for writing or loading the state. Any thread may call it. */
     void recordSnapshot(long cpuNanos) {
-        // The entries since the capture did the copy-on-write part of the work.
-        snapshotNanos = cpuNanos + applyNanos;
-    }
+        // The entries since the capture did the copy-on-write part of the work. Their usual cost must not count, or
+// a snapshot that was short of CPU would postpone the next one tenfold.
+snapshotNanos = cpuNanos + Math.max(0, excessNanos); }
+
+/** Estimates the time for which a peer would wait for this replica's state. Any thread may call it. */
+long estimateTransferNanos() { return Math.max(options.maxCatchUpReplay().toNanos(), TRANSFER_TO_SNAPSHOT_RATIO * snapshotNanos); }
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
     boolean isDue(boolean leading) {

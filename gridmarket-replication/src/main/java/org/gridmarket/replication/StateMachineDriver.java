@@ -41,7 +41,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final SnapshotTrigger snapshotTrigger;
     private final Duration archiveRetention;
     private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot");
-    private final AtomicBoolean snapshotRequested = new AtomicBoolean();
+    private final ReplayCost replayCost = new ReplayCost();
+private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private volatile boolean leading;
     private volatile long appliedIndex;
 
@@ -78,8 +79,14 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
             }
             entries.next();
         }
-        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed() && snapshotRequested.compareAndSet(false, true)) {
-            // The request waits for space in this thread's own queue, so another thread must make it.
+        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) { requestSnapshot(); } }
+
+/** Returns whether a peer would take longer to apply the entries after {@code index} than to load a snapshot. */
+boolean isReplaySlow(long index) { return replayCost.estimateNanos(index) > snapshotTrigger.estimateTransferNanos(); }
+
+/** Starts a snapshot, unless one is in progress. */
+void requestSnapshot() { if (snapshotRequested.compareAndSet(false, true)) {
+            // The request waits for space in the apply thread's queue, so another thread must make it.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
     }
@@ -100,7 +107,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         int sizeBytes = data.remaining();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
-        snapshotTrigger.recordEntry(sizeBytes, BackgroundRunner.getThreadCpuNanos() - startNanos);
+        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;snapshotTrigger.recordEntry(sizeBytes, cpuNanos);replayCost.recordEntry(entry.getIndex(), cpuNanos);
         appliedIndex = entry.getIndex();
     }
 
@@ -151,9 +158,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> {
             long startNanos = BackgroundRunner.getThreadCpuNanos();
-            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
-            snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
-            appliedIndex = snapshot.getPosition().index();
+            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot)); long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos; snapshotTrigger.recordSnapshot(cpuNanos); appliedIndex = snapshot.getPosition().index();
+replayCost.recordSnapshot(appliedIndex, cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
         });
     }
 

@@ -23,7 +23,9 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
 
     final List<String> values = new CopyOnWriteArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
-    final AtomicInteger captureCount = new AtomicInteger();
+    final AtomicInteger applyCount = new AtomicInteger();
+volatile long applyCostNanos;
+final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
     /** 0 unless this replica leads. */
@@ -60,7 +62,10 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
         if (failNextApply.getAndSet(false)) {
             throw new IOException("injected apply failure");
         }
-        String value = StandardCharsets.UTF_8.decode(data).toString();
+        applyCount.incrementAndGet();
+long endNanos = BackgroundRunner.getThreadCpuNanos() + applyCostNanos;
+while (BackgroundRunner.getThreadCpuNanos() < endNanos) { Thread.onSpinWait(); }
+String value = StandardCharsets.UTF_8.decode(data).toString();
         Path file = historyDirectory.resolve("%06d.history".formatted(values.size() / VALUES_PER_FILE));
         Files.writeString(file, value + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         values.add(value);

@@ -21,7 +21,7 @@ import org.gridmarket.replication.storage.StoredSnapshot;
 import org.gridmarket.replication.transport.ChannelType;
 import org.jspecify.annotations.Nullable;
 
-/** Downloads a snapshot from the leader, one chunk at a time so that heartbeats on the same connection are not delayed. */
+/** Downloads a snapshot from a peer, one chunk at a time so that heartbeats on the same connection are not delayed. */
 public final class SnapshotTransfer extends SnapshotCopier {
     private static final int CHUNK_BYTES = 480 << 10;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
@@ -33,7 +33,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile @Nullable SnapshotReader reader;
 
-    SnapshotTransfer(ReplicaContext context, String uri) {
+    public SnapshotTransfer(ReplicaContext context, String uri) {
         int separatorIndex = uri.indexOf('/');
         this.context = context;
         this.sourceId = uri.substring(0, separatorIndex);
@@ -43,11 +43,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
                 .build();
     }
 
-    static String formatUri(String nodeId, long snapshotIndex) {
+    public static String formatUri(String nodeId, long snapshotIndex) {
         return nodeId + "/" + snapshotIndex;
     }
 
-    /** Answers a read on the leader. A file is verified before its first chunk, so damage stops the replica that has it. */
+    /** Answers a read on the source. A file is verified before its first chunk, so damage stops the replica that has it. */
     public static ByteString serveRead(ReplicaContext context, SnapshotReadRequest request) {
         StoredSnapshot snapshot = context.storage()
                 .snapshots()
@@ -125,8 +125,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
         finished.await();
     }
 
-    @Override
-    public @Nullable SnapshotReader getReader() {
+    /** Returns whether the download has ended, with or without success. */
+public boolean awaitEnd(long timeoutMillis) throws InterruptedException { return finished.await(timeoutMillis, TimeUnit.MILLISECONDS); }
+
+@Override
+public @Nullable SnapshotReader getReader() {
         return reader;
     }
 

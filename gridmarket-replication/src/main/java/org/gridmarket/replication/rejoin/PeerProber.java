@@ -1,5 +1,6 @@
 package org.gridmarket.replication.rejoin;
 
+import org.gridmarket.replication.proto.SnapshotInquiry;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,9 +38,12 @@ public final class PeerProber {
                 .build();
     }
 
-    public CompletableFuture<ProbeReport> requestReport(String peerId) {
-        return transport
-                .sendRequest(peerId, ChannelType.REJOIN, request.toByteString(), PROBE_TIMEOUT)
+    public CompletableFuture<ProbeReport> requestReport(String peerId) { return sendProbe(peerId, request); }
+
+public CompletableFuture<ProbeReport> requestSnapshot(String peerId, SnapshotInquiry inquiry) {
+return sendProbe(peerId, request.toBuilder().setSnapshotInquiry(inquiry).build()); }
+
+private CompletableFuture<ProbeReport> sendProbe(String peerId, ProbeRequest probe) { return transport.sendRequest(peerId, ChannelType.REJOIN, probe.toByteString(), PROBE_TIMEOUT)
                 .thenApply(this::parseReport);
     }
 

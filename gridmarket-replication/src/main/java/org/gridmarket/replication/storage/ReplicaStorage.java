@@ -78,8 +78,8 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         }
     }
 
-    /** Cleans up after a crash in the middle of a snapshot, or between installing one and clearing the log. */
-    private void removeObsoleteFiles() throws IOException {
+    /** Deletes an unfinished snapshot, and a log that an imported snapshot has superseded. Raft must not be running. */
+    public void removeObsoleteFiles() throws IOException {
         snapshots.deleteStagedSnapshot();
         if (!isLogContinuingSnapshot()) {
             log.truncateSuffix(0);

@@ -161,15 +161,8 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         if (firstIndex <= getBaseIndex()) {
             return;
         }
-        for (SnapshotFile file : manifest.getFilesList()) {
-            if (file.getKind() == SnapshotFile.Kind.ARCHIVE && file.getSnapshotIndex() >= firstIndex) {
-                verifyFile(file);
-                ArchiveFiles.forEachRecord(getPath(file), record -> {
-                    if (record.getIndex() >= firstIndex) {
-                        visitor.visit(record);
-                    }
-                });
-            }
-        }
-    }
+        long nextIndex = firstIndex;
+for (SnapshotFile file : listArchiveFiles()) { if (file.getSnapshotIndex() >= nextIndex) { long startIndex = nextIndex; verifyFile(file); ArchiveFiles.forEachRecord(getPath(file), record -> { if (record.getIndex() >= startIndex) { visitor.visit(record); } }); nextIndex = file.getSnapshotIndex() + 1; } } }
+
+List<SnapshotFile> listArchiveFiles() { return manifest.getFilesList().stream().filter(file -> file.getKind() == SnapshotFile.Kind.ARCHIVE).toList(); }
 }

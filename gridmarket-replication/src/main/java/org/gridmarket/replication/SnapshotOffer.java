@@ -1,0 +1,59 @@
+package org.gridmarket.replication;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.proto.SnapshotInquiry;
+import org.gridmarket.replication.storage.SnapshotStore;
+import org.gridmarket.replication.storage.StoredSnapshot;
+import org.jspecify.annotations.Nullable;
+
+/** The source's side of a {@link SnapshotPull}. It pins one snapshot at a time, and is thread-safe. */
+final class SnapshotOffer {
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final SnapshotStore store;
+    private final StateMachineDriver<?> driver;
+    private @Nullable StoredSnapshot pinnedSnapshot;
+    private volatile long lastUseNanos;
+
+    SnapshotOffer(SnapshotStore store, StateMachineDriver<?> driver) {
+        this.store = store;
+        this.driver = driver;
+    }
+
+    /** Offers a recent snapshot, or starts one, unless the peer can apply its missing entries about as quickly. */
+    synchronized void answerInquiry(SnapshotInquiry inquiry, ProbeReport.Builder report) {
+        if (!driver.isReplaySlow(inquiry.getOwnIndex())) {
+            return;
+        }
+        long latestIndex = store.getLatestPosition().index();
+        if (latestIndex <= inquiry.getOwnIndex()
+                || (latestIndex < inquiry.getSufficientIndex() && driver.isReplaySlow(latestIndex))) {
+            driver.requestSnapshot();
+            report.setSnapshotPending(true);
+            return;
+        }
+        releaseSnapshot();
+        pinnedSnapshot = Objects.requireNonNull(store.pinLatest());
+        report.setOfferedSnapshotIndex(pinnedSnapshot.getPosition().index());
+        recordUse();
+    }
+
+    void recordUse() {
+        lastUseNanos = System.nanoTime();
+    }
+
+    synchronized void releaseIfIdle() {
+        if (System.nanoTime() - lastUseNanos > IDLE_TIMEOUT_NANOS) {
+            releaseSnapshot();
+        }
+    }
+
+    private void releaseSnapshot() {
+        if (pinnedSnapshot != null) {
+            store.unpinSnapshot(pinnedSnapshot);
+            pinnedSnapshot = null;
+        }
+    }
+}
