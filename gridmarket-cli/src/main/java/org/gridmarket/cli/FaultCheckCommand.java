@@ -53,6 +53,12 @@ final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--moves", description = "Moves markets between shards throughout the run.")
     private boolean movesMarkets;
 
+    @Option(
+            names = "--retention-seconds",
+            paramLabel = "S",
+            description = "Makes events expire during the run. With --cluster, it states the nodes' retention.")
+    private @Nullable Integer retentionSeconds;
+
     @Option(names = "--faults", paramLabel = "N", description = "The number of faults.")
     private int faultCount = 50;
 
@@ -113,7 +119,7 @@ final class FaultCheckCommand implements Callable<Integer> {
     private Findings runCheck(Consumer<String> output) throws IOException, InterruptedException {
         if (remoteStep.dataDirectory != null) {
             Findings findings = new Findings();
-            LogCheck.checkLogs(remoteStep.dataDirectory, outputDirectory, findings);
+            LogCheck.checkLogs(remoteStep.dataDirectory, outputDirectory, retentionSeconds != null, findings);
             return findings;
         }
         if (remoteStep.clusterFile != null) {
@@ -135,7 +141,9 @@ final class FaultCheckCommand implements Callable<Integer> {
     }
 
     private FaultCheck createCheck(Consumer<String> output) throws IOException {
-        return new FaultCheck(outputDirectory, new WorkloadOptions(commandsPerSecond, seed, movesMarkets), output);
+        Duration retention = retentionSeconds == null ? null : Duration.ofSeconds(retentionSeconds);
+        return new FaultCheck(
+                outputDirectory, new WorkloadOptions(commandsPerSecond, seed, movesMarkets, retention), output);
     }
 
     private List<Fault> selectKinds() {

@@ -12,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +39,7 @@ import org.gridmarket.faultcheck.workload.CheckScenario;
 import org.gridmarket.faultcheck.workload.Workload;
 import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.protocol.control.Load;
+import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalClusterOptions;
@@ -80,8 +82,8 @@ public final class FaultCheck {
                 options.clock().simulated() ? options.clock().startMillis() : System.currentTimeMillis());
         List<FaultResult> results = new ArrayList<>();
         try (FaultCluster cluster = new FaultCluster();
-                GridClient client =
-                        createClient(cluster.startCluster(options, scenario, outputDirectory.resolve("injection")))) {
+                GridClient client = createClient(cluster.startCluster(
+                        options, scenario, getRetention(), outputDirectory.resolve("injection")))) {
             new ClusterMonitor(client, () -> {}).awaitHealthy();
             recordRun(
                     client,
@@ -95,7 +97,7 @@ public final class FaultCheck {
         }
         FaultTable.formatLines(results).forEach(output);
         if (findings.isClean()) {
-            LogCheck.checkLogs(options.directory(), outputDirectory, findings);
+            LogCheck.checkLogs(options.directory(), outputDirectory, workloadOptions.retention() != null, findings);
         }
         return findings;
     }
@@ -143,7 +145,8 @@ public final class FaultCheck {
         HistoryChecker checker = new HistoryChecker(
                 findings,
                 scenario.getNetwork(),
-                Futures.await(client.getQueries().getClock()));
+                Futures.await(client.getQueries().getClock()),
+                getRetention());
         try (Recorder recorder = new Recorder(outputDirectory)) {
             recorder.addListener(checker);
             try (Workload workload = new Workload(client, recorder, scenario, workloadOptions)) {
@@ -174,6 +177,10 @@ public final class FaultCheck {
             thread.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(thread);
         }
+    }
+
+    private Duration getRetention() {
+        return Objects.requireNonNullElse(workloadOptions.retention(), ReplicationOptions.DEFAULTS.archiveRetention());
     }
 
     private static GridClient createClient(ClusterFile cluster) {

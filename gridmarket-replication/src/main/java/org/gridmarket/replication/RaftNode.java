@@ -1,6 +1,5 @@
 package org.gridmarket.replication;
 
-import org.gridmarket.replication.proto.ProbeRequest;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
@@ -47,9 +47,9 @@ final class RaftNode<C> {
     private final RaftEndpoint endpoint;
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
-private final SnapshotOffer snapshotOffer;
-/** A copy for {@link #getStatus}. It counts election and membership entries too. */
-private volatile long libraryAppliedIndex;
+    private final SnapshotOffer snapshotOffer;
+    /** A copy for {@link #getStatus}. It counts election and membership entries too. */
+    private volatile long libraryAppliedIndex;
 
     RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
         this.context = context;
@@ -59,7 +59,8 @@ private volatile long libraryAppliedIndex;
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
         this.endpoint = new RaftEndpoint(context, node, gate);
         this.pendingAppends = new PendingAppends<>(stateMachine);
-        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
+        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
+        this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -195,7 +196,8 @@ private volatile long libraryAppliedIndex;
 
     /** Blocks on the disk. */
     ByteString readSnapshot(SnapshotReadRequest request) {
-        snapshotOffer.recordUse();return SnapshotTransfer.serveRead(context, request);
+        snapshotOffer.recordUse();
+        return SnapshotTransfer.serveRead(context, request);
     }
 
     /**
@@ -212,9 +214,14 @@ private volatile long libraryAppliedIndex;
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
-        ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder().setRejoined(rejoined).setLeading(driver.isLeading()).setAppliedIndex(getAppliedIndex());
-if (request.hasSnapshotInquiry()) { snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report); }
-return report.build();
+        ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder()
+                .setRejoined(rejoined)
+                .setLeading(driver.isLeading())
+                .setAppliedIndex(getAppliedIndex());
+        if (request.hasSnapshotInquiry()) {
+            snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
+        }
+        return report.build();
     }
 
     /** The library advances its index once per batch of entries, and the driver sees no membership entries. */
@@ -223,13 +230,14 @@ return report.build();
     }
 
     /** Runs the periodic work. It can block on the library's lock. */
-void runMaintenance() {
-libraryAppliedIndex = node.getLastAppliedLogIndex();
-snapshotOffer.releaseIfIdle();
-yieldLeadershipIfLagging();
-}
+    void runMaintenance() {
+        libraryAppliedIndex = node.getLastAppliedLogIndex();
+        snapshotOffer.releaseIfIdle();
+        yieldLeadershipIfLagging();
+    }
 
-@Nullable String getLeaderId() {
+    @Nullable
+    String getLeaderId() {
         return endpoint.getLeaderId();
     }
 
@@ -247,7 +255,8 @@ yieldLeadershipIfLagging();
                 members,
                 state == ReplicaStatus.State.LEADER ? listUnresponsiveFollowers(members) : List.of(),
                 storage.getLastPosition().index(),
-                Math.max(libraryAppliedIndex, driver.getAppliedIndex()), storage.snapshots().getLatestPosition().index(),
+                Math.max(libraryAppliedIndex, driver.getAppliedIndex()),
+                storage.snapshots().getLatestPosition().index(),
                 describeWait(state, members, leaderId));
     }
 

@@ -18,10 +18,14 @@ final class ReplayCost {
     }
 
     /** Records an estimate for the entries of a loaded snapshot, which a peer needs only if it is clearly behind that. */
-void recordSnapshot(long index, long cpuNanos) { recordEntry(index - ENTRIES_PER_BUCKET, cpuNanos); }
+    void recordSnapshot(long index, long cpuNanos) {
+        recordEntry(index - ENTRIES_PER_BUCKET, cpuNanos);
+    }
 
-/** Returns about the cost of the entries after {@code index}, or less if they are not all remembered. */
+    /** Returns about the cost of the entries after {@code index}, or less if they are not all remembered. */
     synchronized long estimateNanos(long index) {
-        return nanosByFirstIndex.tailMap(index).values().stream().mapToLong(Long::longValue).sum();
+        return nanosByFirstIndex.tailMap(index).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 }

@@ -1,6 +1,5 @@
 package org.gridmarket.replication;
 
-import org.gridmarket.replication.proto.ProbeRequest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,7 +94,8 @@ final class Replica<C> implements ReplicatedLog<C> {
                         + (isClosed() ? " is closed" : " is waiting for " + run.describeWait()));
     }
 
-    ProbeReport createReport(ProbeRequest request) { return run.createReport(request);
+    ProbeReport createReport(ProbeRequest request) {
+        return run.createReport(request);
     }
 
     @Override
@@ -159,10 +160,12 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
-public boolean isElected() { return config.transport().getNodeId().equals(getLeaderHint()); }
+    public boolean isElected() {
+        return config.transport().getNodeId().equals(getLeaderHint());
+    }
 
-@Override
-public ReplicaStatus getStatus() {
+    @Override
+    public ReplicaStatus getStatus() {
         return isClosed() ? run.getStoppedStatus(true) : run.getStatus();
     }
 

@@ -1,6 +1,5 @@
 package org.gridmarket.replication;
 
-import org.gridmarket.replication.proto.ProbeRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
@@ -66,13 +66,15 @@ final class ReplicaRun<C> {
         try (DirectoryLock lock = DirectoryLock.acquire(config.directory());
                 Closeable storageCloser = this::closeStorage) {
             loadStorage();
-            ReportSet reports = waitForReports(); if (reports != null) {
-RejoinTarget target = reports.computeTarget();
-ReplicaContext context = createContext(prepareStorage(target));
-missingMembers = List.of();
-waitingFor = "a peer's snapshot";
-SnapshotPull.pullIfQuicker(context, reports);
-runRaft(context, target); }
+            ReportSet reports = waitForReports();
+            if (reports != null) {
+                RejoinTarget target = reports.computeTarget();
+                ReplicaContext context = createContext(prepareStorage(target));
+                missingMembers = List.of();
+                waitingFor = "a peer's snapshot";
+                SnapshotPull.pullIfQuicker(context, reports);
+                runRaft(context, target);
+            }
         } catch (IOException | InterruptedException | RuntimeException | Error e) {
             terminate(e);
         }
@@ -140,7 +142,8 @@ runRaft(context, target); }
                     && (damage == null
                             || isOverridden
                             || reports.computeTarget().position().isAtLeast(damage.lastPosition()))) {
-                return reports; }
+                return reports;
+            }
             missingMembers = reports.listMissingMembers();
             waitingFor = (hasReports ? "a peer with a log as complete as its own" : reports.describeWait())
                     + (damage == null ? "" : ", to repair " + damage.cause().getMessage());
@@ -178,7 +181,7 @@ runRaft(context, target); }
             damage = null;
             prepared = openStorage();
         }
-        
+
         return prepared;
     }
 
@@ -187,21 +190,24 @@ runRaft(context, target); }
                 && RecoveryEpochs.isInLaterEpoch(target.position().term(), lastPosition.term());
     }
 
-    private ReplicaContext createContext(ReplicaStorage prepared) { return new ReplicaContext(
+    private ReplicaContext createContext(ReplicaStorage prepared) {
+        return new ReplicaContext(
                 config.groupId(),
                 config.transport(),
                 config.options().electionTimeout(),
                 config.workers(),
                 prepared,
                 config.stateMachine().getRulesVersion(),
-                termination); }
+                termination);
+    }
 
-private void runRaft(ReplicaContext context, RejoinTarget target) throws IOException, InterruptedException {
-ReplicaStorage prepared = context.storage();
-// A recorded vote for itself makes the replica refuse every candidate of that term.
-prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
-waitingFor = "its snapshot to load"; RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
-RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
+    private void runRaft(ReplicaContext context, RejoinTarget target) throws IOException, InterruptedException {
+        ReplicaStorage prepared = context.storage();
+        // A recorded vote for itself makes the replica refuse every candidate of that term.
+        prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
+        waitingFor = "its snapshot to load";
+        RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
+        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
         try {
             raftNode.start();
             node = raftNode;

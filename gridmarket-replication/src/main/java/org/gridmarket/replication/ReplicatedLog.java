@@ -36,8 +36,8 @@ public interface ReplicatedLog<C> extends AutoCloseable {
 
     ReplicaStatus getStatus();
 
-/** Returns whether this replica has won the present term, even if it has not applied the earlier entries yet. */
-boolean isElected();
+    /** Returns whether this replica has won the present term, even if it has not applied the earlier entries yet. */
+    boolean isElected();
 
     /** On the leader, starts a leadership transfer. Completion means that the transfer began, not that it succeeded. */
     CompletableFuture<Void> transferLeadership(String nodeId);

@@ -1,7 +1,7 @@
 package org.gridmarket.replication;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Settings for the replicas of one node.
@@ -19,15 +19,16 @@ public record ReplicationOptions(
         long snapshotEntryCount,
         Duration archiveRetention,
         long scrubBytesPerSecond,
-Duration maxCatchUpReplay) {
+        Duration maxCatchUpReplay) {
     /** The system properties {@code gridmarket.replication.<name>} override the values named here. */
     public static final ReplicationOptions DEFAULTS = new ReplicationOptions(
             Duration.ofMillis(readProperty("electionTimeoutMillis", 1000)),
             readProperty("snapshotLogBytes", 128L << 20),
             readProperty("snapshotEntryCount", 50_000),
-            Duration.ofSeconds(readProperty("archiveRetentionSeconds", TimeUnit.DAYS.toSeconds(readProperty("archiveRetentionDays", 7)))),
+            Duration.ofSeconds(readProperty(
+                    "archiveRetentionSeconds", TimeUnit.DAYS.toSeconds(readProperty("archiveRetentionDays", 7)))),
             readProperty("scrubBytesPerSecond", 8 << 20),
-Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)));
+            Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)));
 
     public ReplicationOptions {
         requirePositive("electionTimeout", electionTimeout.toMillis());
@@ -43,15 +44,24 @@ Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)));
     }
 
     public ReplicationOptions withSnapshotThresholds(long logBytes, long entryCount) {
-        return new ReplicationOptions(electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
+        return new ReplicationOptions(
+                electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
     }
 
     public ReplicationOptions withArchiveRetention(Duration retention) {
         return new ReplicationOptions(
-                electionTimeout, snapshotLogBytes, snapshotEntryCount, retention, scrubBytesPerSecond, maxCatchUpReplay);
+                electionTimeout,
+                snapshotLogBytes,
+                snapshotEntryCount,
+                retention,
+                scrubBytesPerSecond,
+                maxCatchUpReplay);
     }
 
-public ReplicationOptions withMaxCatchUpReplay(Duration replay) { return new ReplicationOptions(electionTimeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, replay); }
+    public ReplicationOptions withMaxCatchUpReplay(Duration replay) {
+        return new ReplicationOptions(
+                electionTimeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, replay);
+    }
 
     private static long readProperty(String name, long defaultValue) {
         String key = "gridmarket.replication." + name;

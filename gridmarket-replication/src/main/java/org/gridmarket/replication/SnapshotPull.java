@@ -45,7 +45,8 @@ final class SnapshotPull {
             return;
         }
         try {
-            new SnapshotPull(context, leader.getKey(), source.getKey()).pullSnapshot(source.getValue().getAppliedIndex());
+            new SnapshotPull(context, leader.getKey(), source.getKey())
+                    .pullSnapshot(source.getValue().getAppliedIndex());
         } catch (CompletionException e) {
             LOG.info("Group {} starts without a peer's snapshot: {}", context.groupId(), String.valueOf(e.getCause()));
         }
@@ -67,7 +68,10 @@ final class SnapshotPull {
         if (report.getOfferedSnapshotIndex() > 0) {
             LOG.info(
                     "Group {} copies snapshot {} from {} instead of applying the entries after {}",
-                    context.groupId(), report.getOfferedSnapshotIndex(), sourceId, inquiry.getOwnIndex());
+                    context.groupId(),
+                    report.getOfferedSnapshotIndex(),
+                    sourceId,
+                    inquiry.getOwnIndex());
             downloadSnapshot(report.getOfferedSnapshotIndex());
         }
     }
@@ -95,7 +99,6 @@ final class SnapshotPull {
                     }
                     return report;
                 })
-                
                 .join();
     }
 }

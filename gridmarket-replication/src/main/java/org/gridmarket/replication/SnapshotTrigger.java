@@ -16,8 +16,9 @@ final class SnapshotTrigger {
 
     private static final int LEADER_BYTES_FACTOR = 4;
     /** A transfer writes, copies and loads the state. */
-private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
-private static final int OVERDUE_FACTOR = 16;
+    private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
+
+    private static final int OVERDUE_FACTOR = 16;
 
     private final ReplicationOptions options;
     private double jitterFactor;
@@ -25,9 +26,9 @@ private static final int OVERDUE_FACTOR = 16;
     private long entryCount;
     private long applyNanos;
     private volatile long snapshotNanos;
-private long meanEntryNanos;
-/** The part of {@link #applyNanos} that the entries before the last capture would not have needed. */
-private volatile long excessNanos;
+    private long meanEntryNanos;
+    /** The part of {@link #applyNanos} that the entries before the last capture would not have needed. */
+    private volatile long excessNanos;
 
     SnapshotTrigger(ReplicationOptions options) {
         this.options = options;
@@ -36,7 +37,9 @@ private volatile long excessNanos;
 
     void resetThresholds() {
         jitterFactor = ThreadLocalRandom.current().nextDouble(1 - JITTER, 1 + JITTER);
-        meanEntryNanos = applyNanos / Math.max(1, entryCount);excessNanos = 0;byteCount = 0;
+        meanEntryNanos = applyNanos / Math.max(1, entryCount);
+        excessNanos = 0;
+        byteCount = 0;
         entryCount = 0;
         applyNanos = 0;
     }
@@ -51,17 +54,21 @@ private volatile long excessNanos;
     void recordEntry(int sizeBytes, long cpuNanos) {
         byteCount += sizeBytes;
         entryCount++;
-        applyNanos += cpuNanos;excessNanos += cpuNanos - meanEntryNanos;
+        applyNanos += cpuNanos;
+        excessNanos += cpuNanos - meanEntryNanos;
     }
 
     /** Records the CPU time for writing or loading the state. Any thread may call it. */
     void recordSnapshot(long cpuNanos) {
         // The entries since the capture did the copy-on-write part of the work. Their usual cost must not count, or
-// a snapshot that was short of CPU would postpone the next one tenfold.
-snapshotNanos = cpuNanos + Math.max(0, excessNanos); }
+        // a snapshot that was short of CPU would postpone the next one tenfold.
+        snapshotNanos = cpuNanos + Math.max(0, excessNanos);
+    }
 
-/** Estimates the time for which a peer would wait for this replica's state. Any thread may call it. */
-long estimateTransferNanos() { return Math.max(options.maxCatchUpReplay().toNanos(), TRANSFER_TO_SNAPSHOT_RATIO * snapshotNanos); }
+    /** Estimates the time for which a peer would wait for this replica's state. Any thread may call it. */
+    long estimateTransferNanos() {
+        return Math.max(options.maxCatchUpReplay().toNanos(), TRANSFER_TO_SNAPSHOT_RATIO * snapshotNanos);
+    }
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
     boolean isDue(boolean leading) {

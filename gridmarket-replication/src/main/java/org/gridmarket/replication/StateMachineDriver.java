@@ -42,7 +42,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final Duration archiveRetention;
     private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot");
     private final ReplayCost replayCost = new ReplayCost();
-private final AtomicBoolean snapshotRequested = new AtomicBoolean();
+    private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private volatile boolean leading;
     private volatile long appliedIndex;
 
@@ -79,13 +79,19 @@ private final AtomicBoolean snapshotRequested = new AtomicBoolean();
             }
             entries.next();
         }
-        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) { requestSnapshot(); } }
+        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) {
+            requestSnapshot();
+        }
+    }
 
-/** Returns whether a peer would take longer to apply the entries after {@code index} than to load a snapshot. */
-boolean isReplaySlow(long index) { return replayCost.estimateNanos(index) > snapshotTrigger.estimateTransferNanos(); }
+    /** Returns whether a peer would take longer to apply the entries after {@code index} than to load a snapshot. */
+    boolean isReplaySlow(long index) {
+        return replayCost.estimateNanos(index) > snapshotTrigger.estimateTransferNanos();
+    }
 
-/** Starts a snapshot, unless one is in progress. */
-void requestSnapshot() { if (snapshotRequested.compareAndSet(false, true)) {
+    /** Starts a snapshot, unless one is in progress. */
+    void requestSnapshot() {
+        if (snapshotRequested.compareAndSet(false, true)) {
             // The request waits for space in the apply thread's queue, so another thread must make it.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
@@ -107,7 +113,9 @@ void requestSnapshot() { if (snapshotRequested.compareAndSet(false, true)) {
         int sizeBytes = data.remaining();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
-        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;snapshotTrigger.recordEntry(sizeBytes, cpuNanos);replayCost.recordEntry(entry.getIndex(), cpuNanos);
+        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
+        snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
+        replayCost.recordEntry(entry.getIndex(), cpuNanos);
         appliedIndex = entry.getIndex();
     }
 
@@ -158,8 +166,11 @@ void requestSnapshot() { if (snapshotRequested.compareAndSet(false, true)) {
         StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
         return context.runOrFail(() -> {
             long startNanos = BackgroundRunner.getThreadCpuNanos();
-            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot)); long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos; snapshotTrigger.recordSnapshot(cpuNanos); appliedIndex = snapshot.getPosition().index();
-replayCost.recordSnapshot(appliedIndex, cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
+            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
+            long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
+            snapshotTrigger.recordSnapshot(cpuNanos);
+            appliedIndex = snapshot.getPosition().index();
+            replayCost.recordSnapshot(appliedIndex, cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
         });
     }
 

@@ -24,8 +24,8 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     final List<String> values = new CopyOnWriteArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
     final AtomicInteger applyCount = new AtomicInteger();
-volatile long applyCostNanos;
-final AtomicInteger captureCount = new AtomicInteger();
+    volatile long applyCostNanos;
+    final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
     /** 0 unless this replica leads. */
@@ -63,9 +63,11 @@ final AtomicInteger captureCount = new AtomicInteger();
             throw new IOException("injected apply failure");
         }
         applyCount.incrementAndGet();
-long endNanos = BackgroundRunner.getThreadCpuNanos() + applyCostNanos;
-while (BackgroundRunner.getThreadCpuNanos() < endNanos) { Thread.onSpinWait(); }
-String value = StandardCharsets.UTF_8.decode(data).toString();
+        long endNanos = BackgroundRunner.getThreadCpuNanos() + applyCostNanos;
+        while (BackgroundRunner.getThreadCpuNanos() < endNanos) {
+            Thread.onSpinWait();
+        }
+        String value = StandardCharsets.UTF_8.decode(data).toString();
         Path file = historyDirectory.resolve("%06d.history".formatted(values.size() / VALUES_PER_FILE));
         Files.writeString(file, value + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         values.add(value);

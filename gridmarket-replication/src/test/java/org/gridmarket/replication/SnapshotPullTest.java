@@ -12,56 +12,61 @@ import org.junit.jupiter.api.Test;
 
 /** Node a leads, b is the source, and c has missed entries that are slow to apply. */
 class SnapshotPullTest extends ClusterFixture {
-private static final int MISSED_VALUE_COUNT = 50;
+    private static final int MISSED_VALUE_COUNT = 50;
 
-@BeforeEach
-void stopNodeAndCommitSlowEntries() throws IOException {
-cluster.options = ReplicationOptions.DEFAULTS.withElectionTimeout(Duration.ofSeconds(2)).withMaxCatchUpReplay(Duration.ofMillis(30));
-startMembers();
-cluster.moveLeadership("a");
-cluster.getNode("c").log().takeSnapshot().join();
-cluster.stopNodes("c");
-cluster.getNode("b").stateMachine().applyCostNanos = Duration.ofMillis(2).toNanos();
-cluster.commitValues(MISSED_VALUE_COUNT);
-cluster.assertNoValueLost("b");
-}
+    @BeforeEach
+    void stopNodeAndCommitSlowEntries() throws IOException {
+        cluster.options = ReplicationOptions.DEFAULTS
+                .withElectionTimeout(Duration.ofSeconds(2))
+                .withMaxCatchUpReplay(Duration.ofMillis(30));
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.getNode("c").log().takeSnapshot().join();
+        cluster.stopNodes("c");
+        cluster.getNode("b").stateMachine().applyCostNanos =
+                Duration.ofMillis(2).toNanos();
+        cluster.commitValues(MISSED_VALUE_COUNT);
+        cluster.assertNoValueLost("b");
+    }
 
-@Test
-void copiesAFollowersStateAndKeepsItsOwnArchive() throws IOException {
-List<Path> archiveFiles = TestFiles.findFiles(cluster.getDirectory("c"), ".log.zst");
-restartAndAssertNoReplay();
+    @Test
+    void copiesAFollowersStateAndKeepsItsOwnArchive() throws IOException {
+        List<Path> archiveFiles = TestFiles.findFiles(cluster.getDirectory("c"), ".log.zst");
+        restartAndAssertNoReplay();
 
-assertThat(archiveFiles).isNotEmpty().allSatisfy(file -> assertThat(file).exists());
-}
+        assertThat(archiveFiles)
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(file).exists());
+    }
 
-@Test
-void fillsAnEmptyDisk() throws IOException {
-cluster.emptyDisk("c");
-restartAndAssertNoReplay();
-}
+    @Test
+    void fillsAnEmptyDisk() throws IOException {
+        cluster.emptyDisk("c");
+        restartAndAssertNoReplay();
+    }
 
-@Test
-void joinsTheLeaderWhenTheSourceIsCutOff() throws IOException {
-ListStateMachine source = cluster.getNode("b").stateMachine();
-source.snapshotPermission = new CompletableFuture<>();
-cluster.startNodes("c");
-cluster.waitFor(() -> source.captureCount.get() > 0);
-cluster.isolateNode("b");
+    @Test
+    void joinsTheLeaderWhenTheSourceIsCutOff() throws IOException {
+        ListStateMachine source = cluster.getNode("b").stateMachine();
+        source.snapshotPermission = new CompletableFuture<>();
+        cluster.startNodes("c");
+        cluster.waitFor(() -> source.captureCount.get() > 0);
+        cluster.isolateNode("b");
 
-cluster.commitValues(1);
-cluster.assertNoValueLost("a", "c");
-}
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "c");
+    }
 
-private void restartAndAssertNoReplay() throws IOException {
-cluster.startNodes("c");
-cluster.assertNoValueLost("c");
-assertThat(cluster.getNode("c").stateMachine().applyCount).hasValue(0);
-assertThat(cluster.getNode("a").stateMachine().captureCount).hasValue(0);
+    private void restartAndAssertNoReplay() throws IOException {
+        cluster.startNodes("c");
+        cluster.assertNoValueLost("c");
+        assertThat(cluster.getNode("c").stateMachine().applyCount).hasValue(0);
+        assertThat(cluster.getNode("a").stateMachine().captureCount).hasValue(0);
 
-cluster.commitValues(1);
-cluster.assertNoValueLost("c");
-cluster.getNode("c").log().takeSnapshot().join();
-cluster.stopNodes("a", "b", "c");
-cluster.assertReplayLosesNoValue("c");
-}
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("c");
+        cluster.getNode("c").log().takeSnapshot().join();
+        cluster.stopNodes("a", "b", "c");
+        cluster.assertReplayLosesNoValue("b", "c");
+    }
 }

@@ -31,20 +31,20 @@ class SnapshotTriggerTest {
     }
 
     @Test
-void usualEntriesDuringAStarvedSnapshotDoNotPostponeTheNext() {
-trigger.recordEntry(1, SECONDS.toNanos(7));
-trigger.resetThresholds();
-trigger.recordEntry(1, SECONDS.toNanos(7));
-trigger.recordSnapshot(0);
-assertThat(trigger.isDue(false)).isTrue();
+    void usualEntriesDuringAStarvedSnapshotDoNotPostponeTheNext() {
+        trigger.recordEntry(1, SECONDS.toNanos(7));
+        trigger.resetThresholds();
+        trigger.recordEntry(1, SECONDS.toNanos(7));
+        trigger.recordSnapshot(0);
+        assertThat(trigger.isDue(false)).isTrue();
 
-trigger.recordEntry(1, SECONDS.toNanos(7 + 3));
-trigger.recordSnapshot(0);
-assertThat(trigger.isDue(false)).as("after 3 s of copy-on-write").isFalse();
-}
+        trigger.recordEntry(1, SECONDS.toNanos(7 + 3));
+        trigger.recordSnapshot(0);
+        assertThat(trigger.isDue(false)).as("after 3 s of copy-on-write").isFalse();
+    }
 
-@Test
-void slowSnapshotsAreTakenLessOften() {
+    @Test
+    void slowSnapshotsAreTakenLessOften() {
         trigger.recordSnapshot(SECONDS.toNanos(2));
 
         trigger.recordEntry(1, SECONDS.toNanos(14));

@@ -40,6 +40,11 @@ final class CommandCheck implements Consumer<Observation> {
     }
 
     private void checkResult(Observation.CommandSent request, CommandResult result) {
+        boolean isDecided =
+                request.intent() == Observation.Intent.REPEAT || request.intent() == Observation.Intent.CONFLICT;
+        if (isDecided && ExpiryCheck.isExpired(result)) {
+            return;
+        }
         boolean isExpected = switch (request.intent()) {
             case NEW, REPEAT ->
                 result instanceof CommandResult.Decided decided

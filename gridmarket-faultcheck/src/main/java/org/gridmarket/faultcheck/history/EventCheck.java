@@ -20,6 +20,8 @@ final class EventCheck implements Consumer<Observation> {
     private final EventEncoder encoder = new EventEncoder();
     private final Map<String, DeviceRecord> devices = new HashMap<>();
 
+    private boolean isRereading;
+
     private static final class DeviceRecord {
         /** The hash of each event, by sequence minus 1, up to the newest one seen by any means. */
         final LongList eventHashes = new LongArrayList();
@@ -50,7 +52,10 @@ final class EventCheck implements Consumer<Observation> {
             device.countAtPageRequest = device.eventHashes.size();
         } else if (observation instanceof Observation.PageReceived received) {
             checkPage(received.request(), received.page());
+        } else if (observation instanceof Observation.EventsExpired expired && isRereading) {
+            getDevice(expired.deviceId()).redeliveredCount = expired.lastSequence();
         } else if (observation instanceof Observation.SettlementRequested) {
+            isRereading = true;
             devices.values().forEach(device -> device.countAtSettlement = device.eventHashes.size());
         } else if (observation instanceof Observation.RunEnded) {
             devices.forEach(this::checkCompleteness);

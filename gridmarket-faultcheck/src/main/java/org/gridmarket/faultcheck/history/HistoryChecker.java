@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.history;
 
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,12 @@ public final class HistoryChecker implements Consumer<Observation> {
     private final Map<EventType, Long> eventCounts = new EnumMap<>(EventType.class);
     private long moveCount;
 
-    public HistoryChecker(Findings findings, Network network, MarketClock initialClock) {
+    public HistoryChecker(Findings findings, Network network, MarketClock initialClock, Duration retention) {
         limitCheck = new LimitCheck(findings, network);
         checks = List.of(
                 new CommandCheck(findings),
                 new EventCheck(findings),
+                new ExpiryCheck(findings, retention),
                 new QuoteCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),

@@ -1,9 +1,12 @@
 package org.gridmarket.faultcheck.history;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +26,17 @@ public final class LogCheck {
     private LogCheck() {}
 
     /** Reads fills.csv and settlement.csv from {@code recordDirectory}, and writes the replay's files below it. */
-    public static void checkLogs(Path dataDirectory, Path recordDirectory, Findings findings) throws IOException {
+    public static void checkLogs(Path dataDirectory, Path recordDirectory, boolean allowsExpiry, Findings findings)
+            throws IOException {
         if (!Files.exists(recordDirectory.resolve(SettlementWriter.FILE_NAME))) {
             throw new InvalidInputException("directory " + recordDirectory + " holds no completed record");
         }
         Path replayDirectory = recordDirectory.resolve("replay");
-        Replay.writeResults(dataDirectory, replayDirectory);
+        Replay.Summary replay = Replay.writeResults(dataDirectory, replayDirectory);
         compareFills(
                 recordDirectory.resolve(FillsWriter.FILE_NAME),
                 replayDirectory.resolve(FillsWriter.FILE_NAME),
+                Instant.ofEpochMilli(allowsExpiry ? replay.expiredBeforeMillis() : 0),
                 findings);
         Set<String> replayedRows = Set.copyOf(Files.readAllLines(replayDirectory.resolve(SettlementWriter.FILE_NAME)));
         Files.readAllLines(recordDirectory.resolve(SettlementWriter.FILE_NAME)).stream()
@@ -52,8 +57,9 @@ public final class LogCheck {
                 () -> report.totals().skippedInputCount() + " inputs made the engine throw");
     }
 
-    /** The markets keep trading until they stop, so the replay may also have later events of each device. */
-    static void compareFills(Path recordedFile, Path replayedFile, Findings findings) throws IOException {
+    /** The markets keep trading until they stop, so the replay may also have later events of each device. It may lack rows only before {@code expiredBefore}. */
+    static void compareFills(Path recordedFile, Path replayedFile, Instant expiredBefore, Findings findings)
+            throws IOException {
         Map<String, Long> lastSequences;
         try (Stream<FillRow> rows = readRows(recordedFile)) {
             lastSequences = rows.collect(Collectors.toMap(FillRow::deviceId, FillRow::sequence, Math::max));
@@ -61,16 +67,21 @@ public final class LogCheck {
         try (Stream<FillRow> recordedRows = readRows(recordedFile);
                 Stream<FillRow> replayedRows = readRows(replayedFile)) {
             Iterator<FillRow> recorded = recordedRows.iterator();
-            Iterator<FillRow> replayed = replayedRows
+            PeekingIterator<FillRow> replayed = Iterators.peekingIterator(replayedRows
                     .filter(row -> row.sequence() <= lastSequences.getOrDefault(row.deviceId(), 0L))
-                    .iterator();
+                    .iterator());
             boolean isEqual = true;
             while (isEqual && (recorded.hasNext() || replayed.hasNext())) {
-                String expected = recorded.hasNext() ? recorded.next().text() : "no row";
-                String actual = replayed.hasNext() ? replayed.next().text() : "no row";
-                isEqual = expected.equals(actual);
-                findings.checkThat(
-                        Promise.REPLAY, isEqual, () -> "clients saw " + expected + ", but replay has " + actual);
+                FillRow expected = recorded.hasNext() ? recorded.next() : FillRow.NONE;
+                FillRow actual = replayed.hasNext() ? replayed.peek() : FillRow.NONE;
+                if (expected.equals(actual) || !expected.time().isBefore(expiredBefore)) {
+                    isEqual = expected.equals(actual);
+                    findings.checkThat(
+                            Promise.REPLAY,
+                            isEqual,
+                            () -> "clients saw " + expected.text() + ", but replay has " + actual.text());
+                    Iterators.advance(replayed, 1);
+                }
             }
         }
     }
@@ -80,11 +91,13 @@ public final class LogCheck {
         return Files.lines(file).skip(1).map(FillRow::parse);
     }
 
-    private record FillRow(String deviceId, long sequence, String text) {
+    private record FillRow(Instant time, String deviceId, long sequence, String text) {
+        static final FillRow NONE = new FillRow(Instant.MAX, "", 0, "no row");
+
         /** The check's own ids need no CSV quoting. */
         static FillRow parse(String text) {
             List<String> fields = Splitter.on(',').limit(4).splitToList(text);
-            return new FillRow(fields.get(1), Long.parseLong(fields.get(2)), text);
+            return new FillRow(Instant.parse(fields.get(0)), fields.get(1), Long.parseLong(fields.get(2)), text);
         }
     }
 }

@@ -33,13 +33,16 @@ public sealed interface Observation {
     /** An event from the subscription that stays open through all faults. */
     record EventDelivered(int shardId, DecodedEvent event) implements Observation {}
 
-    /** An event from a second subscription, which reads the whole history after the last fault. */
+    /** An event from a second reading of the retained history, after the last fault. */
     record EventRedelivered(DecodedEvent event) implements Observation {}
 
     /** A device has at most one such request in progress. */
     record PageRequested(String deviceId, long afterSequence) implements Observation {}
 
     record PageReceived(PageRequested request, EventPage page) implements Observation {}
+
+    /** A read reported that the events up to {@code lastSequence} have expired. */
+    record EventsExpired(String deviceId, long lastSequence, long nanos) implements Observation {}
 
     record QuoteReceived(Quote quote, long nanos) implements Observation {}
 

@@ -5,6 +5,7 @@ public enum Promise {
     DURABILITY("no acknowledged decision or delivered event is lost or changed"),
     EXACTLY_ONCE("each command executes once, and a repeat gets the first decision"),
     EVENT_ORDER("each device's events arrive gapless and in order"),
+    RETENTION("events and decisions expire, but never within the retention"),
     LINEARIZABLE_READS("a read reflects everything acknowledged before it"),
     LIMITS("committed flow stays within every effective limit"),
     QUOTES("a quote version has one set of prices, which bind for at most 1 s"),

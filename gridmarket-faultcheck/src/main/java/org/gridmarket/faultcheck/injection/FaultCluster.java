@@ -3,6 +3,8 @@ package org.gridmarket.faultcheck.injection;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,12 +19,13 @@ import org.gridmarket.server.node.NodeBundle;
 
 /** A local cluster whose nodes run with the shim and talk to each other through proxies. */
 public final class FaultCluster implements Closeable {
-    /** Small processes that start quickly, and take a snapshot every few seconds so that faults interrupt some. */
+    /** Small processes that start quickly, and take and copy snapshots often so that faults interrupt some. */
     private static final List<String> JVM_OPTIONS = List.of(
             "-Xmx512m",
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1",
             "-Dgridmarket.replication.snapshotLogBytes=" + (1 << 20),
+            "-Dgridmarket.replication.maxCatchUpReplayMillis=200",
             "-Dgridmarket.replication.scrubBytesPerSecond=" + (1 << 30),
             "-Dorg.slf4j.simpleLogger.log.com.alipay.sofa.jraft.core.NodeImpl=info",
             "-Xlog:cds=error",
@@ -32,11 +35,14 @@ public final class FaultCluster implements Closeable {
     private final Map<String, NodeProcess> nodesById = new LinkedHashMap<>();
 
     /** Creates and loads a cluster, then restarts it under this object's control. */
-    public ClusterFile startCluster(LocalClusterOptions options, Scenario scenario, Path workDirectory)
+    public ClusterFile startCluster(
+            LocalClusterOptions options, Scenario scenario, Duration retention, Path workDirectory)
             throws IOException, InterruptedException {
         Path shimLibrary = Shim.compileLibrary(workDirectory.toAbsolutePath());
+        List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+        jvmOptions.add("-Dgridmarket.replication.archiveRetentionSeconds=" + retention.toSeconds());
         ClusterFile clusterFile;
-        try (LocalCluster cluster = LocalCluster.start(options.withJvmOptions(JVM_OPTIONS), scenario)) {
+        try (LocalCluster cluster = LocalCluster.start(options.withJvmOptions(jvmOptions), scenario)) {
             clusterFile = cluster.getClusterFile();
         }
         List<NodeBundle> bundles = new ClusterDirectory(options.directory()).readBundles();

@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.gridmarket.client.EventPage;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.Futures;
@@ -31,7 +30,7 @@ import org.gridmarket.faultcheck.history.Slots;
 
 /** The clients of a run: devices, an operator and readers, each on its own thread. It records all that they observe. */
 public final class Workload implements AutoCloseable {
-    private static final int PAGE_LENGTH = 20;
+
     private static final long DELIVERY_TIMEOUT_MINUTES = 5;
 
     @FunctionalInterface
@@ -41,6 +40,9 @@ public final class Workload implements AutoCloseable {
 
     private final GridClient client;
     private final Recorder recorder;
+    private final PageTraffic pages;
+    private final List<Device> allDevices;
+    private final boolean expiresEvents;
     private final EventSubscription events;
     private final QuoteSubscription quotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -52,6 +54,9 @@ public final class Workload implements AutoCloseable {
     public Workload(GridClient client, Recorder recorder, CheckScenario scenario, WorkloadOptions options) {
         this.client = client;
         this.recorder = recorder;
+        pages = new PageTraffic(client, recorder);
+        allDevices = scenario.getDevices();
+        expiresEvents = options.retention() != null;
         Random seeds = new Random(options.seed());
         clock = Futures.await(client.getQueries().getClock());
         events = client.subscribeEvents(
@@ -73,7 +78,8 @@ public final class Workload implements AutoCloseable {
             Random random = new Random(seeds.nextLong());
             startLoop(
                     Duration.ofMillis(200),
-                    () -> readPage(devices.get(random.nextInt(devices.size())).id(), random.nextInt(100)));
+                    () -> pages.readPage(
+                            devices.get(random.nextInt(devices.size())).id(), random.nextInt(100)));
         }
         if (options.movesMarkets()) {
             startLoop(
@@ -97,15 +103,6 @@ public final class Workload implements AutoCloseable {
         awaitDelivery(
                 events, Maps.transformValues(client.getQueries().listShards().get(), ShardState::historyPosition));
         recorder.addObservation(new Observation.FlowSampleEnded());
-    }
-
-    private void readPage(String deviceId, long afterSequence) throws InterruptedException, ExecutionException {
-        Observation.PageRequested request = new Observation.PageRequested(deviceId, afterSequence);
-        recorder.addObservation(request);
-        EventPage page = client.getQueries()
-                .listDeviceEvents(deviceId, afterSequence, PAGE_LENGTH)
-                .get();
-        recorder.addObservation(new Observation.PageReceived(request, page));
     }
 
     /** Throws the failure of any loop or subscription that has ended. */
@@ -133,15 +130,26 @@ public final class Workload implements AutoCloseable {
                 client.getQueries().getSettlement(0, Long.MAX_VALUE).get();
         awaitDelivery(events, settlement.positionsByShardId());
         recorder.addObservation(new Observation.SettlementReceived(settlement));
-        try (EventSubscription history = client.subscribeEvents(
-                EventSelection.FROM_START,
-                (shardId, event) -> recorder.addObservation(new Observation.EventRedelivered(event)))) {
-            awaitDelivery(history, settlement.positionsByShardId());
-        }
+        rereadHistory(settlement.positionsByShardId());
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
                 .filter(row -> row.slotStartMillis() < Slots.getStartMillis(marketMillis))
                 .toList();
+    }
+
+    private void rereadHistory(Map<Integer, Long> endPositions)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (expiresEvents) {
+            for (Device device : allDevices) {
+                pages.rereadEvents(device.id());
+            }
+            return;
+        }
+        try (EventSubscription history = client.subscribeEvents(
+                EventSelection.FROM_START,
+                (shardId, event) -> recorder.addObservation(new Observation.EventRedelivered(event)))) {
+            awaitDelivery(history, endPositions);
+        }
     }
 
     private static void awaitDelivery(EventSubscription subscription, Map<Integer, Long> positions)

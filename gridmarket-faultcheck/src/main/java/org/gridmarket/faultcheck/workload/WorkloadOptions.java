@@ -1,14 +1,24 @@
 package org.gridmarket.faultcheck.workload;
 
+import java.time.Duration;
 import org.gridmarket.core.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settings of the traffic.
  *
  * @param movesMarkets whether markets move between shards throughout the run
+ * @param retention the nodes' retention, if it is short enough for events to expire during the run
  */
-public record WorkloadOptions(int commandsPerSecond, long seed, boolean movesMarkets) {
+public record WorkloadOptions(
+        int commandsPerSecond,
+        long seed,
+        boolean movesMarkets,
+        @Nullable Duration retention) {
     public WorkloadOptions {
         Limits.checkRange("rate", commandsPerSecond, 200, 100_000);
+        if (retention != null) {
+            Limits.checkRange("retention in seconds", retention.toSeconds(), 10, 86_400);
+        }
     }
 }

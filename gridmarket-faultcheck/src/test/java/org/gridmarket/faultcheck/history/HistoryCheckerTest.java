@@ -2,6 +2,11 @@ package org.gridmarket.faultcheck.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,11 +19,13 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.OrderProto;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Histories that are correct but look wrong, or the reverse. tools/plant_faults.py tests the checker on real bugs. */
 class HistoryCheckerTest {
     private static final long NOW_MILLIS = 100 * Slots.LENGTH_MILLIS;
     private static final long SLOT_MILLIS = NOW_MILLIS + Slots.LENGTH_MILLIS;
+    private static final Duration RETENTION = Duration.ofHours(1);
     private static final Observation SAMPLE_START = new Observation.FlowSampleStarted();
     private static final Observation SAMPLE_END = new Observation.FlowSampleEnded();
 
@@ -29,7 +36,8 @@ class HistoryCheckerTest {
                     new NetworkNode("root", null, NodeKind.GSP, 1000, 1000),
                     new NetworkNode("a", "root", NodeKind.FEEDER, 1000, 1000),
                     new NetworkNode("b", "root", NodeKind.FEEDER, 1000, 1000))),
-            new MarketClock(NOW_MILLIS, 1, System.nanoTime()));
+            new MarketClock(NOW_MILLIS, 1, System.nanoTime()),
+            RETENTION);
 
     @Test
     void acceptsFillThatArrivesBeforeTheReleaseThatAllowedIt() {
@@ -101,6 +109,31 @@ class HistoryCheckerTest {
                         new Observation.SettlementRequested(),
                         new Observation.RunEnded(NOW_MILLIS)))
                 .containsExactly(Promise.DURABILITY);
+    }
+
+    @Test
+    void acceptsExpiryOnlyAfterTheRetention() {
+        assertThat(checkHistory(
+                        createDelivery("a", 1, 10),
+                        new Observation.SettlementRequested(),
+                        new Observation.EventsExpired("a-device", 1, System.nanoTime() + RETENTION.toNanos()),
+                        new Observation.RunEnded(NOW_MILLIS)))
+                .isEmpty();
+        assertThat(checkHistory(new Observation.EventsExpired("a-device", 1, System.nanoTime())))
+                .containsExactly(Promise.RETENTION);
+    }
+
+    @Test
+    void replayMayLackOnlyExpiredFills(@TempDir Path directory) throws IOException {
+        Instant time = Instant.parse("2027-01-12T18:00:00Z");
+        String lastRow = time.plusSeconds(1) + ",device,2,";
+        Path recorded = Files.write(directory.resolve("recorded"), List.of("header", time + ",device,1,", lastRow));
+        Path replayed = Files.write(directory.resolve("replayed"), List.of("header", lastRow));
+
+        LogCheck.compareFills(recorded, replayed, time.plusMillis(1), findings);
+        assertThat(findings.isClean()).isTrue();
+        LogCheck.compareFills(recorded, replayed, time, findings);
+        assertThat(findings.getViolatedPromises()).containsExactly(Promise.REPLAY);
     }
 
     @Test

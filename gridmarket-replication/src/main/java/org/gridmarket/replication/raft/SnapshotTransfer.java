@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
@@ -126,10 +127,12 @@ public final class SnapshotTransfer extends SnapshotCopier {
     }
 
     /** Returns whether the download has ended, with or without success. */
-public boolean awaitEnd(long timeoutMillis) throws InterruptedException { return finished.await(timeoutMillis, TimeUnit.MILLISECONDS); }
+    public boolean awaitEnd(long timeoutMillis) throws InterruptedException {
+        return finished.await(timeoutMillis, TimeUnit.MILLISECONDS);
+    }
 
-@Override
-public @Nullable SnapshotReader getReader() {
+    @Override
+    public @Nullable SnapshotReader getReader() {
         return reader;
     }
 

@@ -1,6 +1,5 @@
 package org.gridmarket.replication.rejoin;
 
-import org.gridmarket.replication.proto.SnapshotInquiry;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
+import org.gridmarket.replication.proto.SnapshotInquiry;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.slf4j.Logger;
@@ -38,12 +38,17 @@ public final class PeerProber {
                 .build();
     }
 
-    public CompletableFuture<ProbeReport> requestReport(String peerId) { return sendProbe(peerId, request); }
+    public CompletableFuture<ProbeReport> requestReport(String peerId) {
+        return sendProbe(peerId, request);
+    }
 
-public CompletableFuture<ProbeReport> requestSnapshot(String peerId, SnapshotInquiry inquiry) {
-return sendProbe(peerId, request.toBuilder().setSnapshotInquiry(inquiry).build()); }
+    public CompletableFuture<ProbeReport> requestSnapshot(String peerId, SnapshotInquiry inquiry) {
+        return sendProbe(peerId, request.toBuilder().setSnapshotInquiry(inquiry).build());
+    }
 
-private CompletableFuture<ProbeReport> sendProbe(String peerId, ProbeRequest probe) { return transport.sendRequest(peerId, ChannelType.REJOIN, probe.toByteString(), PROBE_TIMEOUT)
+    private CompletableFuture<ProbeReport> sendProbe(String peerId, ProbeRequest probe) {
+        return transport
+                .sendRequest(peerId, ChannelType.REJOIN, probe.toByteString(), PROBE_TIMEOUT)
                 .thenApply(this::parseReport);
     }
 

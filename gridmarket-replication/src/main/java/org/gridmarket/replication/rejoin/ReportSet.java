@@ -81,12 +81,18 @@ public final class ReportSet {
     }
 
     /** Returns the leader or a follower of the highest term, with its report, or null if none has rejoined. */
-public Map.@Nullable Entry<String, ProbeReport> findRunningMember(boolean leading) {
-long term = computeTarget().term();
-return reports.entrySet().stream().filter(entry -> listMembers().contains(entry.getKey()) && entry.getValue().getRejoined() && entry.getValue().getTerm() == term && entry.getValue().getLeading() == leading).findAny().orElse(null);
-}
+    public Map.@Nullable Entry<String, ProbeReport> findRunningMember(boolean leading) {
+        long term = computeTarget().term();
+        return reports.entrySet().stream()
+                .filter(entry -> listMembers().contains(entry.getKey())
+                        && entry.getValue().getRejoined()
+                        && entry.getValue().getTerm() == term
+                        && entry.getValue().getLeading() == leading)
+                .findAny()
+                .orElse(null);
+    }
 
-/** Says what is missing while the reports are not sufficient. */
+    /** Says what is missing while the reports are not sufficient. */
     public String describeWait() {
         if (listMembers().isEmpty()) {
             return "a peer that has this group's log";

@@ -1,15 +1,15 @@
 package org.gridmarket.replication.storage;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
@@ -37,10 +37,15 @@ public final class SnapshotImporter {
         if (local != null && local.manifest().getIndex() == remoteManifest.getIndex()) {
             return local;
         }
-        SnapshotManifest manifest = local == null ? remoteManifest : reuseArchive(local, remoteManifest);Set<Path> localPaths = local == null ? Set.of() : local.listSharedPaths();
+        SnapshotManifest manifest = local == null ? remoteManifest : reuseArchive(local, remoteManifest);
+        Set<Path> localPaths = local == null ? Set.of() : local.listSharedPaths();
         StoredSnapshot staged = store.stageSnapshot(manifest);
         Set<SnapshotFile> neededFiles = Set.copyOf(manifest.getFilesList());
-for (int fileIndex = 0; fileIndex < remoteManifest.getFilesCount(); fileIndex++) { SnapshotFile file = remoteManifest.getFiles(fileIndex); if (!neededFiles.contains(file)) { continue; }
+        for (int fileIndex = 0; fileIndex < remoteManifest.getFilesCount(); fileIndex++) {
+            SnapshotFile file = remoteManifest.getFiles(fileIndex);
+            if (!neededFiles.contains(file)) {
+                continue;
+            }
             checkName(file);
             Path downloadPath = staged.getSharedPath(file);
             if (!localPaths.contains(downloadPath) && !StoredSnapshot.hasContent(downloadPath, file)) {
@@ -54,19 +59,32 @@ for (int fileIndex = 0; fileIndex < remoteManifest.getFilesCount(); fileIndex++)
     }
 
     /** Substitutes local archive files for the entries that they hold, because each replica cuts its archive elsewhere. */
-private static SnapshotManifest reuseArchive(StoredSnapshot local, SnapshotManifest manifest) {
-StoredSnapshot remote = new StoredSnapshot(local.directory(), manifest);
-// The remote files up to this index hold entries from before the local archive.
-long prefixEndIndex = local.getBaseIndex() <= remote.getBaseIndex() ? remote.getBaseIndex()
-: remote.listArchiveFiles().stream().mapToLong(SnapshotFile::getSnapshotIndex).filter(index -> index >= local.getBaseIndex()).min().orElse(Long.MAX_VALUE);
-long localEndIndex = local.manifest().getIndex();
-if (localEndIndex > manifest.getIndex()) { return manifest; }
-Predicate<SnapshotFile> isReplaceable = file -> file.getKind() == SnapshotFile.Kind.ARCHIVE && file.getSnapshotIndex() > prefixEndIndex && file.getSnapshotIndex() <= localEndIndex;
-List<SnapshotFile> files = Stream.concat(manifest.getFilesList().stream().filter(isReplaceable.negate()), local.listArchiveFiles().stream().filter(isReplaceable)).sorted(Comparator.comparingLong(SnapshotFile::getSnapshotIndex)).toList();
-return manifest.toBuilder().clearFiles().addAllFiles(files).build();
-}
+    private static SnapshotManifest reuseArchive(StoredSnapshot local, SnapshotManifest manifest) {
+        StoredSnapshot remote = new StoredSnapshot(local.directory(), manifest);
+        // The remote files up to this index hold entries from before the local archive.
+        long prefixEndIndex = local.getBaseIndex() <= remote.getBaseIndex()
+                ? remote.getBaseIndex()
+                : remote.listArchiveFiles().stream()
+                        .mapToLong(SnapshotFile::getSnapshotIndex)
+                        .filter(index -> index >= local.getBaseIndex())
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+        long localEndIndex = local.manifest().getIndex();
+        if (localEndIndex > manifest.getIndex()) {
+            return manifest;
+        }
+        Predicate<SnapshotFile> isReplaceable = file -> file.getKind() == SnapshotFile.Kind.ARCHIVE
+                && file.getSnapshotIndex() > prefixEndIndex
+                && file.getSnapshotIndex() <= localEndIndex;
+        List<SnapshotFile> files = Stream.concat(
+                        manifest.getFilesList().stream().filter(isReplaceable.negate()),
+                        local.listArchiveFiles().stream().filter(isReplaceable))
+                .sorted(Comparator.comparingLong(SnapshotFile::getSnapshotIndex))
+                .toList();
+        return manifest.toBuilder().clearFiles().addAllFiles(files).build();
+    }
 
-private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
+    private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
         Path partialFile = downloadPath.resolveSibling("partial");
         try (OutputStream output = Files.newOutputStream(partialFile)) {
             fetcher.fetchFile(fileIndex, output);

@@ -162,7 +162,23 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
             return;
         }
         long nextIndex = firstIndex;
-for (SnapshotFile file : listArchiveFiles()) { if (file.getSnapshotIndex() >= nextIndex) { long startIndex = nextIndex; verifyFile(file); ArchiveFiles.forEachRecord(getPath(file), record -> { if (record.getIndex() >= startIndex) { visitor.visit(record); } }); nextIndex = file.getSnapshotIndex() + 1; } } }
+        for (SnapshotFile file : listArchiveFiles()) {
+            if (file.getSnapshotIndex() >= nextIndex) {
+                long startIndex = nextIndex;
+                verifyFile(file);
+                ArchiveFiles.forEachRecord(getPath(file), record -> {
+                    if (record.getIndex() >= startIndex) {
+                        visitor.visit(record);
+                    }
+                });
+                nextIndex = file.getSnapshotIndex() + 1;
+            }
+        }
+    }
 
-List<SnapshotFile> listArchiveFiles() { return manifest.getFilesList().stream().filter(file -> file.getKind() == SnapshotFile.Kind.ARCHIVE).toList(); }
+    List<SnapshotFile> listArchiveFiles() {
+        return manifest.getFilesList().stream()
+                .filter(file -> file.getKind() == SnapshotFile.Kind.ARCHIVE)
+                .toList();
+    }
 }

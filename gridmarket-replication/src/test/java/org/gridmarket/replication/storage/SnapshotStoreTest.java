@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.gridmarket.replication.TestFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
@@ -78,6 +80,39 @@ class SnapshotStoreTest {
             assertThat(snapshot.getStateDirectory(snapshot.getBaseIndex()).resolve("state"))
                     .hasContent("3");
             assertThat(TestFiles.findFiles(directory, ArchiveFiles.SUFFIX)).hasSize(2);
+        }
+    }
+
+    @Test
+    void importKeepsEachEntryOnceWhereverTheArchivesAreCutAndExpired() throws IOException {
+        Random random = new Random(1);
+        for (int run = 0; run < 15; run++) {
+            try (ReplicaStorage source = openStorage("source-" + run);
+                    ReplicaStorage target = openStorage("target-" + run)) {
+                saveRandomSnapshots(source, 16, random);
+                saveRandomSnapshots(target, 6 + random.nextInt(10), random);
+                StoredSnapshot snapshot = source.snapshots().getLatest();
+
+                importSnapshot(snapshot, target, Integer.MAX_VALUE);
+
+                assertThat(listRetainedIndexes(target))
+                        .isEqualTo(LongStream.rangeClosed(snapshot.getBaseIndex() + 1, 16)
+                                .boxed()
+                                .toList());
+            }
+        }
+    }
+
+    private void saveRandomSnapshots(ReplicaStorage storage, long lastIndex, Random random) throws IOException {
+        long millisPerEntry = random.nextInt(40);
+        for (long index = 1; index <= lastIndex; index++) {
+            if (index == lastIndex || random.nextInt(3) == 0) {
+                saveSnapshot(storage, index * millisPerEntry);
+            } else {
+                storage.log()
+                        .appendRecords(
+                                List.of(new LogRecord(new LogPosition(1, index), false, ByteBuffer.allocate(10))));
+            }
         }
     }
 

@@ -29,15 +29,13 @@ final class ControlChanges {
 
     private ControlChanges() {}
 
-    static ControlChange beginLoad(
-            ControlView view, List<MarketDefinition> markets, long scenarioHash) {
+    static ControlChange beginLoad(ControlView view, List<MarketDefinition> markets, long scenarioHash) {
         if (view.getState().getLoad().getPhase() != Load.Phase.EMPTY) {
             checkSameScenario(view, scenarioHash);
             return NONE;
         }
         MarketDefinitions.toNetwork(markets);
         return startChange(view)
-                
                 .addAllMarkets(MarketPlacer.placeNetwork(markets, view.getMarketShardIds()))
                 .setLoad(Load.newBuilder().setPhase(Load.Phase.LOADING).setScenarioHash(scenarioHash))
                 .build();

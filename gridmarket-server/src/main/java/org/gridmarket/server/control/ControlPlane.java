@@ -1,16 +1,15 @@
 package org.gridmarket.server.control;
 
-import java.util.concurrent.ExecutionException;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -42,13 +41,13 @@ public final class ControlPlane implements AutoCloseable {
     private final ShardHost shardHost;
     private final LocalReplicas replicas;
     private final MembershipReconciler membership;
-private final ParameterReconciler parameters;
+    private final ParameterReconciler parameters;
     private final FailureDetector failureDetector = new FailureDetector();
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
     private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
-    
+
     private volatile boolean paused;
     private volatile boolean serving;
 
@@ -73,7 +72,8 @@ private final ParameterReconciler parameters;
                 () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
         peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
         membership = new MembershipReconciler(peers, createProposer());
-        parameters = new ParameterReconciler(createProposer());leaderBalancer = new LeaderBalancer(nodeId, peers);
+        parameters = new ParameterReconciler(createProposer());
+        leaderBalancer = new LeaderBalancer(nodeId, peers);
     }
 
     /** Updates the cache and starts the node's replicas. With an empty disk it blocks until a peer responds. */
@@ -83,7 +83,8 @@ private final ParameterReconciler parameters;
         replicas.startAssignedReplicas(getView());
         threads.execute(() -> repeatStep(() -> followChanges(follower)));
         threads.execute(() -> repeatStep(this::reconcileReplicas));
-        threads.execute(() -> repeatStep(this::reconcileMembership));threads.execute(() -> repeatStep(this::reconcileParameters));
+        threads.execute(() -> repeatStep(this::reconcileMembership));
+        threads.execute(() -> repeatStep(this::reconcileParameters));
     }
 
     /** Records, for status reports, that the node accepts clients. */
@@ -117,9 +118,13 @@ private final ParameterReconciler parameters;
 
     /** Asks every node for its status. It does not need the control shard. */
     CompletableFuture<ClusterStatus> collectStatus() {
-        ControlView view = getView(); List<CompletableFuture<NodeStatus>> responses = view.getState().getMembersList().stream().map(this::requestStatus).toList();
+        ControlView view = getView();
+        List<CompletableFuture<NodeStatus>> responses = view.getState().getMembersList().stream()
+                .map(this::requestStatus)
+                .toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
-                .thenApply(ignored -> StatusReports.describeCluster(view, responses.stream().map(CompletableFuture::join).toList()));
+                .thenApply(ignored -> StatusReports.describeCluster(
+                        view, responses.stream().map(CompletableFuture::join).toList()));
     }
 
     private CompletableFuture<NodeStatus> requestStatus(Member member) {
@@ -131,8 +136,12 @@ private final ParameterReconciler parameters;
     private NodeStatus describeNode() {
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
                 .setPaused(paused)
-.putAllParameterHashes(listLeaders().stream().collect(Collectors.toMap(leader -> leader.getReplica().getShardId(), leader -> StatusReports.hashParameters(leader.getState().getParameters()))))
-.putAllRecoveryProblems(recoveryProblemsByShardId)
+                .putAllParameterHashes(listLeaders().stream()
+                        .collect(Collectors.toMap(
+                                leader -> leader.getReplica().getShardId(),
+                                leader -> StatusReports.hashParameters(
+                                        leader.getState().getParameters()))))
+                .putAllRecoveryProblems(recoveryProblemsByShardId)
                 .build();
     }
 
@@ -166,13 +175,21 @@ private final ParameterReconciler parameters;
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
-        replaceDeadNodes(logs); }
+        replaceDeadNodes(logs);
+    }
 
-private void reconcileParameters() throws InterruptedException {
-ControlView view = getView();
-for (ShardLeader leader : listLeaders()) { parameters.reconcileShard(leader, view); }
-try { cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS).get(); } catch (ExecutionException exception) { throw new IllegalStateException(exception); }
-}
+    private void reconcileParameters() throws InterruptedException {
+        ControlView view = getView();
+        for (ShardLeader leader : listLeaders()) {
+            parameters.reconcileShard(leader, view);
+        }
+        try {
+            cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS)
+                    .get();
+        } catch (ExecutionException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
 
     private void replaceDeadNodes(Map<Integer, ReplicatedLog<?>> logs) throws InterruptedException {
         List<String> deadNodeIds = failureDetector.listDeadNodeIds(
@@ -194,7 +211,7 @@ try { cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS).get(
         for (ShardReplica replica : shardHost.listReplicas()) {
             replica.setPaused(paused);
             ReplicaStatus status = replica.getLog().getStatus();
-boolean hasApplied = status.appliedIndex() == status.lastLogIndex();
+            boolean hasApplied = status.appliedIndex() == status.lastLogIndex();
             if (paused && hasApplied && status.snapshotIndex() < status.lastLogIndex()) {
                 replica.getLog().takeSnapshot();
             }

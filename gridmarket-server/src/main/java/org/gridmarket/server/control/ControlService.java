@@ -86,8 +86,8 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void beginLoad(BeginLoadRequest request, StreamObserver<Load> observer) {
         runOperatorCall(observer, markets -> {
-            ControlView placed = proposer.updateState(view -> ControlChanges.beginLoad(
-                    view, request.getMarketsList(),  request.getScenarioHash()));
+            ControlView placed = proposer.updateState(
+                    view -> ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash()));
             return placed.getState().getLoad();
         });
     }
@@ -141,7 +141,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
             GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get());
-            MarketAdministration markets = new MarketAdministration(control,proposer, callerClient.getOperations());
+            MarketAdministration markets = new MarketAdministration(control, proposer, callerClient.getOperations());
             return CompletableFuture.supplyAsync(() -> runBlocking(call, markets), executor);
         });
     }

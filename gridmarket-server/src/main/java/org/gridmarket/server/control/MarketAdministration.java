@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Operations;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
@@ -23,27 +22,33 @@ import org.gridmarket.protocol.control.MarketAssignment;
  * repeating an interrupted call completes it. The methods block.
  */
 final class MarketAdministration {
-private static final Duration PARAMETER_WAIT = Duration.ofSeconds(5);
-private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final Duration PARAMETER_WAIT = Duration.ofSeconds(5);
+    private static final long POLL_INTERVAL_MILLIS = 50;
 
-private final ControlPlane control;
-private final ControlProposer proposer;
-private final Operations operations;
+    private final ControlPlane control;
+    private final ControlProposer proposer;
+    private final Operations operations;
 
-MarketAdministration(ControlPlane control, ControlProposer proposer, Operations operations) {
-this.control = control; this.proposer = proposer; this.operations = operations; }
+    MarketAdministration(ControlPlane control, ControlProposer proposer, Operations operations) {
+        this.control = control;
+        this.proposer = proposer;
+        this.operations = operations;
+    }
 
-/** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
-ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
-ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
-long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
-while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) { Thread.sleep(POLL_INTERVAL_MILLIS); }
-return latest;
-}
+    /** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
+    ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
+        ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
+        long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
+        while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        return latest;
+    }
 
-private boolean hasOutdatedShard() {
-return control.collectStatus().join().getShardsList().stream().anyMatch(shard -> shard.getProblemsList().contains(StatusReports.OUTDATED_PARAMETERS));
-}
+    private boolean hasOutdatedShard() {
+        return control.collectStatus().join().getShardsList().stream()
+                .anyMatch(shard -> shard.getProblemsList().contains(StatusReports.OUTDATED_PARAMETERS));
+    }
 
     /** Attaches the feeder last, because its parent grants nothing from then until the feeder has reported. */
     ControlView addFeeder(AddFeederRequest request) throws InterruptedException {

@@ -6,15 +6,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
-import org.gridmarket.core.config.MarketParameters;
-import org.gridmarket.core.market.Operation;
-import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.ShardAssignment;
-import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
-import org.gridmarket.server.shard.ShardLeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,12 +1,12 @@
 package org.gridmarket.server.control;
 
-import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.protocol.v1.log.OperationBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.server.shard.ShardLeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +38,11 @@ final class ParameterReconciler {
         }
     }
 
-    private static boolean applyParameters(ShardLeader leader, MarketParameters parameters) throws InterruptedException {
+    private static boolean applyParameters(ShardLeader leader, MarketParameters parameters)
+            throws InterruptedException {
         OperationBatch batch = OperationBatch.newBuilder()
-                .addOperations(OperationCodec.encode(new Operation.Configure(parameters)).toByteString())
+                .addOperations(OperationCodec.encode(new Operation.Configure(parameters))
+                        .toByteString())
                 .build();
         CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
         String error;
@@ -50,7 +52,10 @@ final class ParameterReconciler {
             error = String.valueOf(exception.getMessage());
         }
         if (!error.isEmpty()) {
-            LOGGER.warn("The parameters of shard {} will be set again: {}", leader.getReplica().getShardId(), error);
+            LOGGER.warn(
+                    "The parameters of shard {} will be set again: {}",
+                    leader.getReplica().getShardId(),
+                    error);
         }
         return error.isEmpty();
     }

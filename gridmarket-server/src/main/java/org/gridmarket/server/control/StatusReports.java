@@ -1,10 +1,7 @@
 package org.gridmarket.server.control;
 
-import org.gridmarket.core.config.MarketParameters;
-import java.util.Arrays;
-import org.gridmarket.core.Hashing;
-import org.gridmarket.core.config.Parameter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -29,7 +29,7 @@ import org.gridmarket.server.shard.ShardLeader;
 final class StatusReports {
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
-private StatusReports() {}
+    private StatusReports() {}
 
     static NodeStatus describeNode(boolean serving, ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
         NodeStatus.Builder node = NodeStatus.newBuilder()
@@ -40,7 +40,9 @@ private StatusReports() {}
         return node.build();
     }
 
-    static ClusterStatus describeCluster(ControlView view, List<NodeStatus> nodes) { ControlState state = view.getState(); long parameterHash = hashParameters(view.getParameters());
+    static ClusterStatus describeCluster(ControlView view, List<NodeStatus> nodes) {
+        ControlState state = view.getState();
+        long parameterHash = hashParameters(view.getParameters());
         Map<String, NodeStatus> nodesById =
                 nodes.stream().collect(Collectors.toMap(node -> node.getMember().getId(), node -> node));
         Map<Integer, Integer> marketCounts = state.getMarketsList().stream()
@@ -58,18 +60,20 @@ private StatusReports() {}
                         .toList());
         for (ShardAssignment shard : state.getShardsList()) {
             ShardStatus.Builder status = describeShard(shard, nodesById);
-NodeStatus leaderNode = nodesById.getOrDefault(status.getLeaderNodeId(), NodeStatus.getDefaultInstance());
-if (leaderNode.getParameterHashesOrDefault(shard.getId(), parameterHash) != parameterHash) { status.addProblems(OUTDATED_PARAMETERS); }
-cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
+            NodeStatus leaderNode = nodesById.getOrDefault(status.getLeaderNodeId(), NodeStatus.getDefaultInstance());
+            if (leaderNode.getParameterHashesOrDefault(shard.getId(), parameterHash) != parameterHash) {
+                status.addProblems(OUTDATED_PARAMETERS);
+            }
+            cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();
     }
 
     static long hashParameters(MarketParameters parameters) {
-return Arrays.stream(Parameter.values()).mapToLong(parameters::get).reduce(0, Hashing::combine);
-}
+        return Arrays.stream(Parameter.values()).mapToLong(parameters::get).reduce(0, Hashing::combine);
+    }
 
-static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
+    static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
         return node.getReplicasList().stream()
                 .filter(replica -> replica.getShardId() == shardId)
                 .findFirst();

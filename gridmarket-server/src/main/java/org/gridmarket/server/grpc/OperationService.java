@@ -1,12 +1,12 @@
 package org.gridmarket.server.grpc;
 
-import org.gridmarket.core.InvalidInputException;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -30,9 +30,10 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
             if (request.getOperationsList().stream().anyMatch(OperationProto.Operation::hasConfigure)) {
-throw new InvalidInputException("a shard takes its parameters from the control state; call SetParameters");
-}
-ShardLeader leader = host.requireLeader(request.getShardId());
+                throw new InvalidInputException(
+                        "a shard takes its parameters from the control state; call SetParameters");
+            }
+            ShardLeader leader = host.requireLeader(request.getShardId());
             List<String> deviceIds = request.getOperationsList().stream()
                     .flatMap(OperationService::streamEnrolledIds)
                     .toList();

@@ -1,8 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentSkipListMap;
-import org.gridmarket.client.ClientException;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -12,14 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
@@ -57,7 +56,8 @@ public record ClusterBackup(Path directory) {
         }
     }
 
-private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export) implements SnapshotSupplier {
+    private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export)
+            implements SnapshotSupplier {
         @Override
         public ByteString getManifest() {
             return export.getData();
@@ -76,56 +76,75 @@ private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeRes
             return response.getData();
         }
 
-/** Never fails, because a node that cannot be reached releases the export by itself. */
-CompletableFuture<?> closeExport() {
-return cluster.callNode(nodeId, NodeRequest.newBuilder().setCloseExportId(export.getExportId())).exceptionally(failure -> NodeResponse.getDefaultInstance());
-}
-}
+        /** Never fails, because a node that cannot be reached releases the export by itself. */
+        CompletableFuture<?> closeExport() {
+            return cluster.callNode(nodeId, NodeRequest.newBuilder().setCloseExportId(export.getExportId()))
+                    .exceptionally(failure -> NodeResponse.getDefaultInstance());
+        }
+    }
 
-/** Copies a running cluster, and returns the shard count. The copy has everything acknowledged before the call. */
-public int writeBackup(ClusterMaintenance cluster) throws IOException {
-if (Files.exists(directory)) { throw new InvalidInputException("output directory " + directory + " already exists"); }
-if (cluster.readState().getLoad().getPhase() != Load.Phase.LOADED) { throw new InvalidInputException("the cluster's load has not finished"); }
-long deadlineNanos = 0;
-for (int attempt = 1; ; attempt++) {
-try { return copyOrDelete(cluster); } catch (ExportLostException | ClientException exception) {
-if (exception instanceof ClientException failure && failure.getKind() != ClientException.Kind.UNAVAILABLE) { throw exception; }
-if (attempt == 1) { deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos(); } else if (System.nanoTime() - deadlineNanos > 0) {
-throw new ClusterException("the backup failed " + attempt + " times; " + exception.getMessage(), exception);
-}
-}
-}
-}
+    /** Copies a running cluster, and returns the shard count. The copy has everything acknowledged before the call. */
+    public int writeBackup(ClusterMaintenance cluster) throws IOException {
+        if (Files.exists(directory)) {
+            throw new InvalidInputException("output directory " + directory + " already exists");
+        }
+        if (cluster.readState().getLoad().getPhase() != Load.Phase.LOADED) {
+            throw new InvalidInputException("the cluster's load has not finished");
+        }
+        long deadlineNanos = 0;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return copyOrDelete(cluster);
+            } catch (ExportLostException | ClientException exception) {
+                if (exception instanceof ClientException failure
+                        && failure.getKind() != ClientException.Kind.UNAVAILABLE) {
+                    throw exception;
+                }
+                if (attempt == 1) {
+                    deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+                } else if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new ClusterException(
+                            "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
+                }
+            }
+        }
+    }
 
-private int copyOrDelete(ClusterMaintenance cluster) throws IOException {
-Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
-try {
-copyCluster(cluster, snapshots);
-return snapshots.size();
-} catch (IOException | RuntimeException exception) {
-// An audit of part of the shards could pass, so no partial backup may remain.
-if (Files.exists(directory)) { MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE); }
-throw exception;
-} finally {
-snapshots.values().stream().map(RemoteSnapshot::closeExport).toList().forEach(CompletableFuture::join);
-}
-}
+    private int copyOrDelete(ClusterMaintenance cluster) throws IOException {
+        Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
+        try {
+            copyCluster(cluster, snapshots);
+            return snapshots.size();
+        } catch (IOException | RuntimeException exception) {
+            // An audit of part of the shards could pass, so no partial backup may remain.
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            throw exception;
+        } finally {
+            snapshots.values().stream()
+                    .map(RemoteSnapshot::closeExport)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
 
-/** Adds each export that it opens to {@code snapshots}. */
-private void copyCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) throws IOException {
-ControlState before = cluster.readState();
-exportSnapshots(cluster, snapshots);
-ControlState state = cluster.readState();
-// A market that moved between two snapshots would be in both or in neither.
-if (!state.getMarketsList().equals(before.getMarketsList())
-|| state.getMarketsList().stream().anyMatch(market -> market.getMove().getRunning())
-|| !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
-throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
-}
-PrivateFiles.createDirectories(directory);
-importSnapshots(snapshots);
-ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
-}
+    /** Adds each export that it opens to {@code snapshots}. */
+    private void copyCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) throws IOException {
+        ControlState before = cluster.readState();
+        exportSnapshots(cluster, snapshots);
+        ControlState state = cluster.readState();
+        // A market that moved between two snapshots would be in both or in neither.
+        if (!state.getMarketsList().equals(before.getMarketsList())
+                || state.getMarketsList().stream()
+                        .anyMatch(market -> market.getMove().getRunning())
+                || !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
+            throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
+        }
+        PrivateFiles.createDirectories(directory);
+        importSnapshots(snapshots);
+        ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
+    }
 
     /** Returns or throws only after all copying has ended, so that the caller may delete the files. */
     private void importSnapshots(Map<Integer, RemoteSnapshot> snapshots) throws IOException {
@@ -136,7 +155,6 @@ ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
                 if (firstFailure.get() == null) {
                     ReplicaDirectories.importSnapshot(
                             getLogDirectory(shardId), ReplicaDirectories.BACKUP_OWNER_ID, snapshot);
-                    
                 }
             } catch (IOException | RuntimeException | Error failure) {
                 firstFailure.compareAndSet(null, failure);
@@ -209,7 +227,8 @@ ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
     }
 
     /** Starts all snapshots at once, so that the shards' states are close in time. */
-    private static void exportSnapshots(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) { List<CompletableFuture<Void>> requests = new ArrayList<>();
+    private static void exportSnapshots(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) {
+        List<CompletableFuture<Void>> requests = new ArrayList<>();
         for (ShardStatus shard : awaitLeaders(cluster)) {
             int shardId = shard.getAssignment().getId();
             String leaderId = shard.getLeaderNodeId();
@@ -217,9 +236,8 @@ ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
                 throw new ClusterException("shard " + shardId + " has no leader");
             }
             if (shardId != CellLayout.CONTROL_SHARD_ID) {
-                requests.add(
-                        cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
-                                .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
+                requests.add(cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
+                        .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
             }
         }
         Futures.await(CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new)));

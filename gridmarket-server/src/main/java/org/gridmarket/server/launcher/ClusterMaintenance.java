@@ -1,15 +1,15 @@
 package org.gridmarket.server.launcher;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.gridmarket.client.ClientException;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
@@ -34,7 +34,7 @@ import org.gridmarket.server.security.PrivateFiles;
 public final class ClusterMaintenance {
     private final GridClient client;
     private final ClusterMonitor monitor;
-private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
 
     public ClusterMaintenance(GridClient client) {
         this(client, () -> {});
@@ -126,10 +126,13 @@ private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
         NodeRequest request =
                 NodeRequest.newBuilder().setNodeId(nodeId).setReadExport(read).build();
         if (!unreachableNodeIds.contains(nodeId)) {
-try { return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request)); }
-catch (ClientException exception) { unreachableNodeIds.add(nodeId); }
-}
-return Futures.await(callNode(nodeId, request.toBuilder()));
+            try {
+                return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request));
+            } catch (ClientException exception) {
+                unreachableNodeIds.add(nodeId);
+            }
+        }
+        return Futures.await(callNode(nodeId, request.toBuilder()));
     }
 
     ClusterStatus readStatus() {

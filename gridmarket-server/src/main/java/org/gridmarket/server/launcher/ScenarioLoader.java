@@ -1,6 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.protocol.control.Parameters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
 import org.gridmarket.server.control.MarketDefinitions;
@@ -51,17 +51,21 @@ public final class ScenarioLoader {
      */
     public void loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
         if (monitor.awaitHealthy().getLoad().getPhase() == Load.Phase.EMPTY) {
-Parameters parameters = Parameters.newBuilder().putAllValues(scenario.getParameters().toMap()).build();
-Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
-}
+            Parameters parameters = Parameters.newBuilder()
+                    .putAllValues(scenario.getParameters().toMap())
+                    .build();
+            Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
+        }
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
             return;
         }
         // A status that shows the load also lists each shard that lacks the parameters.
-monitor.awaitStatus(status -> status.getLoad().getPhase() == Load.Phase.EMPTY ? List.of("the load has not begun") : ClusterMonitor.listProblems(status));
-long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
+        monitor.awaitStatus(status -> status.getLoad().getPhase() == Load.Phase.EMPTY
+                ? List.of("the load has not begun")
+                : ClusterMonitor.listProblems(status));
+        long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         List<Operation.OnMarket> knownOperations = scenario.getTimedOperations().stream()
                 .filter(entry -> entry.timeMillis() <= nowMillis)
                 .map(TimedOperation::operation)
@@ -95,9 +99,7 @@ long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
     }
 
     private BeginLoadRequest createBeginRequest() {
-        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder()
-                .setScenarioHash(scenarioHash)
-                ;
+        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder().setScenarioHash(scenarioHash);
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             request.addMarkets(MarketDefinitions.fromNode(node, deviceCountsByFeederId.getOrDefault(node.id(), 0)));
         }
@@ -143,8 +145,10 @@ long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         }
 
         void addOperation(Operation operation) {
-            if (operation instanceof Operation.Configure) { return; }
-batch.add(operation);
+            if (operation instanceof Operation.Configure) {
+                return;
+            }
+            batch.add(operation);
             rowCount += countRows(operation);
             if (rowCount >= BATCH_ROW_COUNT) {
                 sendBatch();

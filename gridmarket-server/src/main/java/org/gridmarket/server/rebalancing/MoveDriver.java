@@ -52,8 +52,10 @@ final class MoveDriver {
         if (progress.getPhase() == Phase.OPEN) {
             HandoffStep.Builder step = HandoffStep.newBuilder();
             try {
-                destination = copyHistory();
+                copyHistory();
                 cluster.checkControlShard();
+                // That check can wait for an election, during which the destination may have failed.
+                destination = copyHistory();
                 step.setFreeze(move);
             } catch (TimeoutException exception) {
                 step.setAbort(String.valueOf(exception.getMessage()));

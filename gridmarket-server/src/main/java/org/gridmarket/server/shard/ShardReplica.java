@@ -224,9 +224,13 @@ public final class ShardReplica {
         /**
          * A leader has priority until another replica of the node lags. Then all have the same, because a thread that is
          * inside a long entry cannot raise its own, and would starve. An elected replica that has yet to apply its log
-* always has priority, because its clients wait for that.
-*/
-private boolean hasPriority() { if (leader == null) { return log.isDone() && getLog().isElected(); } return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower);
+         * always has priority, because its clients wait for that.
+         */
+        private boolean hasPriority() {
+            if (leader == null) {
+                return log.isDone() && getLog().isElected();
+            }
+            return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower);
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {

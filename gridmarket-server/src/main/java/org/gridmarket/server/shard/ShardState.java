@@ -1,9 +1,9 @@
 package org.gridmarket.server.shard;
 
-import org.gridmarket.core.config.MarketParameters;
 import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
@@ -21,12 +21,13 @@ public final class ShardState {
     private final DeviceHistory deviceHistory;
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
-private volatile MarketParameters parameters;
+    private volatile MarketParameters parameters;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
         this.handoff = applier.getView().handoff();
-        this.parameters = applier.getView().queries().getParameters();this.history = history;
+        this.parameters = applier.getView().queries().getParameters();
+        this.history = history;
         this.deviceHistory = new DeviceHistory(history);
     }
 
@@ -39,9 +40,11 @@ private volatile MarketParameters parameters;
     }
 
     /** Returns the parameters as of the last applied entry. It takes no lock. */
-public MarketParameters getParameters() { return parameters; }
+    public MarketParameters getParameters() {
+        return parameters;
+    }
 
-public History getHistory() {
+    public History getHistory() {
         return history;
     }
 
@@ -76,8 +79,10 @@ public History getHistory() {
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
             history.append(outcome.records());
-            if (entry.getOperationBatchesCount() > 0) { parameters = current.getView().queries().getParameters(); }
-applier = current;
+            if (entry.getOperationBatchesCount() > 0) {
+                parameters = current.getView().queries().getParameters();
+            }
+            applier = current;
             return outcome;
         } finally {
             lock.unlock();

@@ -53,8 +53,7 @@ class ControlStateTest {
 
     @Test
     void aLoadResumesOnlyWithTheSameScenarioAndFixesTheSlotLength() {
-        ControlView view =
-                INITIAL.applyChange(ControlChanges.beginLoad(INITIAL, List.of(ROOT), 7));
+        ControlView view = INITIAL.applyChange(ControlChanges.beginLoad(INITIAL, List.of(ROOT), 7));
 
         assertThat(ControlChanges.beginLoad(view, List.of(ROOT), 7)).isEqualTo(ControlChanges.NONE);
         assertThatThrownBy(() -> ControlChanges.beginLoad(view, List.of(ROOT), 8))

@@ -1,8 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.gridmarket.server.audit.Audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
@@ -14,11 +11,14 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.server.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,29 +42,37 @@ class ClusterBackupTest {
     }
 
     @Test
-void readsThroughAPeerFromALeaderThatItsHostCannotReach(@TempDir Path directory) throws Exception {
-try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK)) {
-AddressBlocker blocker = new AddressBlocker(cluster.getClusterFile().nodes().get(2).grpcAddress(), new AtomicInteger());
-ClientOptions options = ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(3)).withChannelCustomizer(channel -> channel.intercept(blocker));
-try (GridClient client = GridClient.create(options)) {
-assertThat(new ClusterBackup(directory.resolve("backup")).writeBackup(new ClusterMaintenance(client))).isEqualTo(3);
-}
-assertThat(blocker.blockedCount()).hasPositiveValue();
-}
-assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples()).isEmpty();
-}
+    void readsThroughAPeerFromALeaderThatItsHostCannotReach(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster =
+                InProcessCluster.start(directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK)) {
+            AddressBlocker blocker =
+                    new AddressBlocker(cluster.getClusterFile().nodes().get(2).grpcAddress(), new AtomicInteger());
+            ClientOptions options = ClientOptions.of(cluster.getClusterFile())
+                    .withTimeout(Duration.ofSeconds(3))
+                    .withChannelCustomizer(channel -> channel.intercept(blocker));
+            try (GridClient client = GridClient.create(options)) {
+                assertThat(new ClusterBackup(directory.resolve("backup")).writeBackup(new ClusterMaintenance(client)))
+                        .isEqualTo(3);
+            }
+            assertThat(blocker.blockedCount()).hasPositiveValue();
+        }
+        assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples())
+                .isEmpty();
+    }
 
-/** Makes every call to {@code address} time out at once. */
-private record AddressBlocker(String address, AtomicInteger blockedCount) implements ClientInterceptor {
-@Override
-public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-if (!next.authority().equals(address)) { return next.newCall(method, options); }
-blockedCount.incrementAndGet();
-return next.newCall(method, options.withDeadlineAfter(-1, TimeUnit.SECONDS));
-}
-}
+    /** Makes every call to {@code address} time out at once. */
+    private record AddressBlocker(String address, AtomicInteger blockedCount) implements ClientInterceptor {
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if (!next.authority().equals(address)) {
+                return next.newCall(method, options);
+            }
+            blockedCount.incrementAndGet();
+            return next.newCall(method, options.withDeadlineAfter(-1, TimeUnit.SECONDS));
+        }
+    }
 
-private ClusterStatus hideLeaders(ClusterStatus status) {
+    private ClusterStatus hideLeaders(ClusterStatus status) {
         ClusterStatus.Builder result = status.toBuilder();
         if (statusCount.incrementAndGet() <= LEADERLESS_STATUS_COUNT) {
             result.getShardsBuilderList().forEach(ShardStatus.Builder::clearLeaderNodeId);

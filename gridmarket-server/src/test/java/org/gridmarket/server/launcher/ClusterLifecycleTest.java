@@ -1,8 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.config.Parameter;
-import org.gridmarket.protocol.control.Parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
@@ -23,9 +20,12 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.node.Node;
@@ -68,29 +68,39 @@ class ClusterLifecycleTest {
     }
 
     @Test
-void aCellThatWasDownAppliesAParameterChangeByItself() throws Exception {
-try (LocalCluster cluster = InProcessCluster.start(directory, 6, SCENARIO, TestClusters.CLOCK);
-GridClient client = GridClient.create(cluster.getClusterFile())) {
-List<String> stoppedIds = List.of("node-4", "node-5", "node-6");
-for (String nodeId : stoppedIds) { cluster.stopNode(nodeId); }
-Parameters override = Parameters.newBuilder().putValues(Parameter.GATE_SECONDS.getKey(), 77).build();
-client.callAnyNode(ControlGrpc.getSetParametersMethod(), override).join();
-assertThat(readGateSeconds(client, 1)).isEqualTo(77);
+    void aCellThatWasDownAppliesAParameterChangeByItself() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 6, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            List<String> stoppedIds = List.of("node-4", "node-5", "node-6");
+            for (String nodeId : stoppedIds) {
+                cluster.stopNode(nodeId);
+            }
+            Parameters override = Parameters.newBuilder()
+                    .putValues(Parameter.GATE_SECONDS.getKey(), 77)
+                    .build();
+            client.callAnyNode(ControlGrpc.getSetParametersMethod(), override).join();
+            assertThat(readGateSeconds(client, 1)).isEqualTo(77);
 
-for (String nodeId : stoppedIds) { cluster.startNode(nodeId); }
-cluster.awaitHealthy();
+            for (String nodeId : stoppedIds) {
+                cluster.startNode(nodeId);
+            }
+            cluster.awaitHealthy();
 
-assertThat(List.of(4, 5, 6)).map(shardId -> readGateSeconds(client, shardId)).containsOnly(77L);
-assertThatThrownBy(() -> Futures.await(client.getOperations().apply(new Operation.Configure(SCENARIO.getParameters())))).hasMessageContaining("call SetParameters");
-}
-}
+            assertThat(List.of(4, 5, 6))
+                    .map(shardId -> readGateSeconds(client, shardId))
+                    .containsOnly(77L);
+            assertThatThrownBy(() -> Futures.await(
+                            client.getOperations().apply(new Operation.Configure(SCENARIO.getParameters()))))
+                    .hasMessageContaining("call SetParameters");
+        }
+    }
 
-private static long readGateSeconds(GridClient client, int shardId) {
-return client.getQueries().getShard(shardId).join().parameters().get(Parameter.GATE_SECONDS);
-}
+    private static long readGateSeconds(GridClient client, int shardId) {
+        return client.getQueries().getShard(shardId).join().parameters().get(Parameter.GATE_SECONDS);
+    }
 
-@Test
-void anInterruptedLoadNeedsItsScenarioAndThenCompletes() throws Exception {
+    @Test
+    void anInterruptedLoadNeedsItsScenarioAndThenCompletes() throws Exception {
         LocalClusterOptions options = TestClusters.createOptions(directory);
         Scenario failing = Reflection.newProxy(Scenario.class, (proxy, method, arguments) -> {
             if (method.getName().equals("forEachSetupOperation")) {
@@ -104,8 +114,11 @@ void anInterruptedLoadNeedsItsScenarioAndThenCompletes() throws Exception {
         try (LocalCluster cluster = LocalCluster.start(options, SCENARIO);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             // A resumed load repeats the operations that were already applied.
-            SCENARIO.forEachSetupOperation(
-                    operation -> { if (operation instanceof Operation.OnMarket) { client.getOperations().apply(operation).join(); } });
+            SCENARIO.forEachSetupOperation(operation -> {
+                if (operation instanceof Operation.OnMarket) {
+                    client.getOperations().apply(operation).join();
+                }
+            });
             TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "order"));
             assertThat(client.getQueries().listDevices("north-1").join()).hasSize(2);
         }
