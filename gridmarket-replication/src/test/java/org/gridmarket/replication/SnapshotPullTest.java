@@ -25,6 +25,8 @@ class SnapshotPullTest extends ClusterFixture {
         cluster.stopNodes("c");
         cluster.getNode("b").stateMachine().applyCostNanos =
                 Duration.ofMillis(2).toNanos();
+        // More than one append request holds, so the leader's first request ends before the snapshot.
+        cluster.callLeader(leader -> leader.appendValue("x".repeat(300_000)));
         cluster.commitValues(MISSED_VALUE_COUNT);
         cluster.assertNoValueLost("b");
     }

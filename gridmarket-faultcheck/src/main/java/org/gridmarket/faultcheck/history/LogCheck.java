@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,7 +74,7 @@ public final class LogCheck {
             boolean isEqual = true;
             while (isEqual && (recorded.hasNext() || replayed.hasNext())) {
                 FillRow expected = recorded.hasNext() ? recorded.next() : FillRow.NONE;
-                FillRow actual = replayed.hasNext() ? replayed.peek() : FillRow.NONE;
+                FillRow actual = replayed.hasNext() ? Objects.requireNonNull(replayed.peek()) : FillRow.NONE;
                 if (expected.equals(actual) || !expected.time().isBefore(expiredBefore)) {
                     isEqual = expected.equals(actual);
                     findings.checkThat(

@@ -197,7 +197,10 @@ public final class RaftEndpoint {
             if (recordLeaderContact(senderId, append.getTerm())) {
                 leaderCommitIndex = append.getCommittedIndex();
             }
-            return node.handleAppendEntriesRequest(append, done);
+            // The library learns of an installed snapshot later than the storage does.
+            LogPosition snapshot =
+                    snapshotInstall.isDone() ? context.storage().snapshots().getLatestPosition() : LogPosition.EMPTY;
+            return node.handleAppendEntriesRequest(RaftMessages.dropEntriesInSnapshot(append, snapshot), done);
         } else if (request instanceof InstallSnapshotRequest install) {
             recordLeaderContact(senderId, install.getTerm());
             return node.handleInstallSnapshot(install, done);

@@ -1,5 +1,6 @@
 package org.gridmarket.replication.raft;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -16,6 +17,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.List;
+import org.gridmarket.replication.storage.LogPosition;
 
 /** Encodes the library's protobuf messages as a type byte and the message. No other class is ever deserialized. */
 public final class RaftMessages {
@@ -59,5 +61,31 @@ public final class RaftMessages {
     public static String getGroupId(Message request) {
         return request.getField(request.getDescriptorForType().findFieldByNumber(GROUP_ID_FIELD_NUMBER))
                 .toString();
+    }
+
+    /**
+     * Returns {@code request} without the entries that {@code snapshot} covers. They are committed, so they match the
+     * leader's. The library would reject them, and the leader would never reach the later ones.
+     */
+    static AppendEntriesRequest dropEntriesInSnapshot(AppendEntriesRequest request, LogPosition snapshot) {
+        long coveredCount = snapshot.index() - request.getPrevLogIndex();
+        int droppedCount = (int) Math.min(coveredCount, request.getEntriesCount());
+        if (coveredCount <= 0
+                || (droppedCount == coveredCount
+                        && request.getEntries(droppedCount - 1).getTerm() != snapshot.term())) {
+            return request;
+        }
+        List<EntryMeta> entries = request.getEntriesList();
+        long droppedBytes = entries.stream()
+                .limit(droppedCount)
+                .mapToLong(EntryMeta::getDataLen)
+                .sum();
+        return request.toBuilder()
+                .setPrevLogIndex(snapshot.index())
+                .setPrevLogTerm(snapshot.term())
+                .clearEntries()
+                .addAllEntries(entries.subList(droppedCount, entries.size()))
+                .setData(request.getData().substring(Math.toIntExact(droppedBytes)))
+                .build();
     }
 }
