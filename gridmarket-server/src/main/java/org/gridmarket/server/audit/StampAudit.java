@@ -18,6 +18,10 @@ final class StampAudit {
 
     /** The version that the current entry issues, or 0. */
     private long tickVersion;
+    /** The last version of the snapshot at which the log starts, or 0 once that must have expired. */
+    private long snapshotVersion;
+
+    private long firstEntryMillis;
 
     StampAudit(Violations violations) {
         this.violations = violations;
@@ -26,6 +30,12 @@ final class StampAudit {
     /** Receives an entry before it is applied. A tick issues the version after {@code lastVersion}. */
     void acceptEntry(long entryTerm, LogEntry entry, long lastVersion) {
         long nowMillis = entry.getMonotonicMillis();
+        if (term == 0) {
+            snapshotVersion = lastVersion;
+            firstEntryMillis = nowMillis;
+        } else if (entryTerm != term || nowMillis - firstEntryMillis > EventAudit.MAX_QUOTE_AGE_MILLIS) {
+            snapshotVersion = 0;
+        }
         if (entryTerm != term) {
             term = entryTerm;
             issueMillisByVersion.clear();
@@ -41,6 +51,7 @@ final class StampAudit {
 
     /** Receives an import, which precedes the entry's tick. It voids all quotes, and versions continue above the source's. */
     void acceptImport(long sourceVersion) {
+        snapshotVersion = 0;
         Long tickMillis = issueMillisByVersion.get(tickVersion);
         issueMillisByVersion.clear();
         if (tickMillis != null) {
@@ -68,7 +79,8 @@ final class StampAudit {
         long version = command == null || command.quoteVersion() == Command.NO_QUOTE
                 ? event.getQuoteVersion()
                 : command.quoteVersion();
-        if (!issueMillisByVersion.containsKey(version)) {
+        boolean predatesLog = version > 0 && version <= snapshotVersion;
+        if (!predatesLog && !issueMillisByVersion.containsKey(version)) {
             violations.add(
                     Check.QUOTE_AGE,
                     EventAudit.describeEvent(event) + " filled on quote " + version

@@ -21,6 +21,22 @@ class StampAuditTest {
             long term, long monotonicMillis, long quoteVersion, long expectedViolationCount) {
         audit.acceptEntry(
                 1, LogEntry.newBuilder().setMonotonicMillis(5000).setTick(true).build(), 0);
+        acceptFill(term, monotonicMillis, quoteVersion);
+
+        assertThat(violations.getCount(Check.QUOTE_AGE)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6000, 1, 0", "1, 6001, 1, 1", "2, 5000, 1, 1", "1, 5000, 2, 1"})
+    void acceptsAQuoteFromBeforeTheLogOnlyInItsFirstSecond(
+            long term, long monotonicMillis, long quoteVersion, long expectedViolationCount) {
+        audit.acceptEntry(1, LogEntry.newBuilder().setMonotonicMillis(5000).build(), 1);
+        acceptFill(term, monotonicMillis, quoteVersion);
+
+        assertThat(violations.getCount(Check.QUOTE_AGE)).isEqualTo(expectedViolationCount);
+    }
+
+    private void acceptFill(long term, long monotonicMillis, long quoteVersion) {
         audit.acceptEntry(
                 term, LogEntry.newBuilder().setMonotonicMillis(monotonicMillis).build(), 1);
 
@@ -31,7 +47,5 @@ class StampAuditTest {
                 .addAllChanges(List.of(0L, 0L))
                 .build()
                 .toByteString()));
-
-        assertThat(violations.getCount(Check.QUOTE_AGE)).isEqualTo(expectedViolationCount);
     }
 }
