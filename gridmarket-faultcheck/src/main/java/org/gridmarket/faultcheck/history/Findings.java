@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.gridmarket.core.audit.Violations;
 
 /** Counts the assertions made for each promise, and keeps the first violations. Thread-safe. */
 public final class Findings {
@@ -34,6 +35,14 @@ public final class Findings {
         if (++violationCounts[promise.ordinal()] <= MAX_EXAMPLES_PER_PROMISE) {
             examples.computeIfAbsent(promise, key -> new ArrayList<>()).add(description);
         }
+    }
+
+    /** Records an audit of {@code promise} that made {@code assertionCount} assertions. */
+    synchronized void addAudit(Promise promise, long assertionCount, Violations violations) {
+        List<String> descriptions = violations.listExamples();
+        descriptions.forEach(description -> addViolation(promise, description));
+        assertionCounts[promise.ordinal()] += assertionCount - descriptions.size();
+        violationCounts[promise.ordinal()] += violations.getTotalCount() - descriptions.size();
     }
 
     public synchronized Set<Promise> getViolatedPromises() {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;

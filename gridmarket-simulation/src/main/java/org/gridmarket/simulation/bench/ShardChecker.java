@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.network.Device;

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.Check;
