@@ -15,4 +15,5 @@ rm -rf source
 
 (cd "unpacked archive" && ls LICENSE docs/operations.md systemd/gridmarket.service && grep jraft-core THIRD-PARTY.txt)
 ln -s "unpacked archive/bin/gridmarket" gridmarket
+./gridmarket --version | grep '^gridmarket [0-9]'
 ./gridmarket demo --duration-seconds 5

@@ -1,7 +1,10 @@
 package org.gridmarket.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
 import org.gridmarket.cli.cluster.ClusterCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.DeviceCommand;
@@ -19,11 +22,24 @@ import picocli.CommandLine.ScopeType;
         name = "gridmarket",
         description = "A continuous electricity market that allocates flexible demand within network limits.",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
-            ReplayCommand.class,
-            AuditCommand.class,
-            CommandLine.HelpCommand.class,
+        versionProvider = Main.VersionProvider.class,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    public static final int EXIT_SUCCESS = 0;
+    public static final int EXIT_FAILED_CHECK = 1;
+    public static final int EXIT_BAD_INPUT = 2;
+
+    /** In the order of the usage text. */
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            DemoCommand.class,
+            ImportCommand.class,
+            GenerateCommand.class,
+            ValidateCommand.class,
+            SimulateCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            FleetCommand.class,
+            MergeCommand.class,
             OrderCommand.class,
             QueryCommands.ShowQuote.class,
             QueryCommands.ExplainOrder.class,
@@ -38,48 +54,66 @@ import picocli.CommandLine.ScopeType;
             MarketCommands.SetParameters.class,
             DeviceCommand.class,
             TokenCommand.class,
-            GenerateCommand.class,
-            ValidateCommand.class,
-            ImportCommand.class,
-            SimulateCommand.class,
-            DemoCommand.class,
-            ClusterCommand.class,
-            NodeCommand.class,
-            FleetCommand.class,
+            ReplayCommand.class,
+            AuditCommand.class,
             BenchCommand.class,
             FaultCheckCommand.class,
-            MergeCommand.class,
-        })
-public final class Main {
-    public static final int EXIT_SUCCESS = 0;
-    public static final int EXIT_FAILED_CHECK = 1;
-    public static final int EXIT_BAD_INPUT = 2;
+            CommandLine.HelpCommand.class);
+
+    /** Reads the version from the jar's manifest. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "gridmarket "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(not packaged)")
+            };
+        }
+    }
 
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+    }
+
+    /** Returns only the subcommand that {@code arguments} name, if any. Reflection on all of them dominates startup. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            Command command = subcommand.getAnnotation(Command.class);
+            if (arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand()) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new Main());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
-                    Exception cause =
-                            exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
-                    if (cause instanceof IOException) {
-                        // The message of a subclass, such as AccessDeniedException, is often only a path.
-                        commandLine
-                                .getErr()
-                                .println("error: "
-                                        + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
-                        return EXIT_FAILED_CHECK;
-                    }
-                    if (!(exception instanceof InvalidInputException)) {
-                        throw exception;
-                    }
-                    commandLine.getErr().println("error: " + exception.getMessage());
-                    return EXIT_BAD_INPUT;
-                });
+                .setExecutionExceptionHandler(
+                        (exception, command, parseResult) -> reportError(exception, command.getErr()));
+    }
+
+    /** Prints bad input or an I/O error as one line, and returns the exit code. Other exceptions are rethrown. */
+    private static int reportError(Exception exception, PrintWriter errorOutput) throws Exception {
+        Exception cause = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
+        if (cause instanceof IOException) {
+            // The message of a subclass, such as AccessDeniedException, is often only a path.
+            errorOutput.println("error: " + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
+            return EXIT_FAILED_CHECK;
+        }
+        if (!(exception instanceof InvalidInputException)) {
+            throw exception;
+        }
+        errorOutput.println("error: " + exception.getMessage());
+        return EXIT_BAD_INPUT;
     }
 }
