@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
+import org.gridmarket.cli.cluster.TerminationSignal;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
@@ -74,7 +75,7 @@ final class FleetCommand implements Callable<Integer> {
             names = "--until",
             paramLabel = "TIME",
             description =
-                    "Stops at this market time, such as 2027-01-12T20:00:00Z (default: the last row, or the last deadline if that follows within five real minutes).")
+                    "Stops at this market time, such as 2027-01-12T20:00:00Z (default: the last row, or the last deadline if that follows within five real minutes). Ctrl-C stops earlier, and also writes the files.")
     private @Nullable OffsetDateTime untilTime;
 
     @Option(
@@ -87,7 +88,7 @@ final class FleetCommand implements Callable<Integer> {
     private LiveOptions live = new LiveOptions();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws Exception {
         Partition partition = Partition.parseText(partitionText);
         ClusterFile cluster = clusterOption.readClusterFile();
         Scenario scenario = Scenario.open(scenarioDirectory);
@@ -99,26 +100,27 @@ final class FleetCommand implements Callable<Integer> {
         }
     }
 
-    private int runLive(ClusterFile cluster, Scenario scenario, Partition partition) throws InterruptedException {
+    private int runLive(ClusterFile cluster, Scenario scenario, Partition partition) throws Exception {
         try (LiveFleet fleet = new LiveFleet(
                 cluster, scenario, LiveFleetOptions.DEFAULTS.withSeed(live.seed).withPartition(partition))) {
             fleet.scheduleWindDrop(toMillisOrMaximum(live.windDropTime));
             fleet.scheduleHerd(toMillisOrMaximum(live.herdTime));
-            return runFleet(fleet, scenario);
+            return TerminationSignal.runCommand(fleet::requestStop, () -> runFleet(fleet, scenario));
         }
     }
 
-    private int runReplay(ClusterFile cluster, Scenario scenario, Partition partition) throws InterruptedException {
+    private int runReplay(ClusterFile cluster, Scenario scenario, Partition partition) throws Exception {
         SkippedRows skippedRows = new SkippedRows(spec.commandLine().getErr()::println);
         try (ReplayFleet fleet = new ReplayFleet(cluster, scenario, partition, skippedRows)) {
-            int exitCode = runFleet(fleet, scenario);
-            spec.commandLine()
-                    .getOut()
-                    .println("Longest lag from a row's time to its decision: " + fleet.getMaxLagMillis()
-                            + " ms of market time");
-            return exitCode;
-        } finally {
-            skippedRows.reportTotal();
+            return TerminationSignal.runCommand(fleet::requestStop, () -> {
+                int exitCode = runFleet(fleet, scenario);
+                spec.commandLine()
+                        .getOut()
+                        .println("Longest lag from a due row to its decision: " + fleet.getMaxLagMillis()
+                                + " ms of market time");
+                skippedRows.reportTotal();
+                return exitCode;
+            });
         }
     }
 

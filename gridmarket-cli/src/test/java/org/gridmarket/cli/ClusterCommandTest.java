@@ -1,21 +1,19 @@
 package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.demo.DemoScenario;
@@ -100,16 +98,8 @@ class ClusterCommandTest {
 
     @Test
     void theDemoFillsTheDocumentedOrderAndAuditsAfterASignal() throws Exception {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process demo = startProcess(List.of(
-                java,
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "demo",
-                "--base-port=0",
-                "--data-directory=" + data));
+        Process demo =
+                startProcess(TestCommandLine.createProcessCommand("demo", "--base-port=0", "--data-directory=" + data));
         try {
             waitUntil(() -> readProcessOutput().contains("substations") || !demo.isAlive());
             assertThat(demo.isAlive()).as(readProcessOutput()).isTrue();
@@ -171,16 +161,5 @@ class ClusterCommandTest {
         while (!condition.call()) {
             Thread.sleep(50);
         }
-    }
-
-    private static String runCommand(int expectedExitCode, Object... arguments) {
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        int exitCode = Main.createCommandLine()
-                .setOut(writer)
-                .setErr(writer)
-                .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
-        assertThat(exitCode).as("%s", output).isEqualTo(expectedExitCode);
-        return output.toString();
     }
 }

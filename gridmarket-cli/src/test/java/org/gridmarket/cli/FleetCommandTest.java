@@ -3,8 +3,6 @@ package org.gridmarket.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.scenario.Scenario;
@@ -39,12 +38,7 @@ class FleetCommandTest {
     private Scenario scenario;
 
     private static String runCommand(Object... arguments) {
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        String[] texts = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
-        int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(texts);
-        assertThat(exitCode).as("%s", output).isZero();
-        return output.toString();
+        return TestCommandLine.runCommand(Main.EXIT_SUCCESS, arguments);
     }
 
     private String runFleet(String outputName, String... options) {
@@ -150,6 +144,38 @@ class FleetCommandTest {
             assertThat(fills.stream().distinct().filter(Set.copyOf(readRows("replayed/fills.csv"))::contains))
                     .hasSameSizeAs(fills);
         }
+    }
+
+    @Test
+    void signalEndsTheRunAndWritesMatchingFiles() throws Exception {
+        try (LocalCluster cluster = startCluster(1);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            Path log = directory.resolve("fleet.log");
+            Process fleet = new ProcessBuilder(TestCommandLine.createProcessCommand(
+                            "fleet",
+                            directory.resolve("scenario"),
+                            "--cluster",
+                            cluster.getClusterFilePath(),
+                            "--output-directory",
+                            directory.resolve("stopped")))
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
+            try {
+                waitUntil(() -> !fleet.isAlive()
+                        || !client.getQueries()
+                                .getSettlement(0, Limits.MAX_TIME_MILLIS)
+                                .join()
+                                .rows()
+                                .isEmpty());
+            } finally {
+                fleet.destroy();
+            }
+            assertThat(fleet.waitFor()).as(Files.readString(log)).isZero();
+        }
+        assertThat(directory.resolve("stopped").toFile().list())
+                .containsExactlyInAnyOrder("fills.csv", "settlement.csv");
+        assertSettlementCoversFills("stopped");
     }
 
     @Test

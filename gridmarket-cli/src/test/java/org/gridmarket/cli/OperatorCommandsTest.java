@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -126,14 +124,9 @@ class OperatorCommandsTest {
     }
 
     private static String runCommand(int expectedExitCode, String arguments) {
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output);
-        int exitCode = Main.createCommandLine()
-                .setOut(writer)
-                .setErr(writer)
-                .execute(Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of("--cluster=" + clusterPath))
-                        .toArray(String[]::new));
-        assertThat(exitCode).as("%s: %s", arguments, output).isEqualTo(expectedExitCode);
-        return output.toString();
+        return TestCommandLine.runCommand(
+                expectedExitCode,
+                Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of("--cluster=" + clusterPath))
+                        .toArray());
     }
 }

@@ -10,6 +10,8 @@ import org.gridmarket.core.InvalidInputException;
 
 /** A directory of intermediate files, deleted on close or when the JVM shuts down. */
 public final class TemporaryDirectory implements AutoCloseable {
+    private static volatile boolean deletesOnShutdown = true;
+
     private final Path path;
     private final Thread shutdownHook = new Thread(this::deleteFiles, "temporary-directory-cleanup");
 
@@ -23,7 +25,14 @@ public final class TemporaryDirectory implements AutoCloseable {
         } catch (IOException exception) {
             throw new InvalidInputException("cannot write to the directory " + parent + ": " + exception, exception);
         }
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        if (deletesOnShutdown) {
+            Runtime.getRuntime().addShutdownHook(shutdownHook);
+        }
+    }
+
+    /** Leaves later directories to {@link #close}, for a process that completes its work during the shutdown. */
+    public static void disableDeletionOnShutdown() {
+        deletesOnShutdown = false;
     }
 
     public Path getPath() {

@@ -2,6 +2,7 @@ package org.gridmarket.cli.cluster;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.gridmarket.scenario.TemporaryDirectory;
 import picocli.CommandLine.ExitCode;
 
 /** Lets a command finish after SIGINT or SIGTERM, and exit with its own code instead of the signal's. */
@@ -13,6 +14,7 @@ public final class TerminationSignal {
 
     /** Runs {@code command}. A signal runs {@code stopRequest}, which must make the command return. */
     public static int runCommand(Runnable stopRequest, Callable<Integer> command) throws Exception {
+        TemporaryDirectory.disableDeletionOnShutdown();
         TerminationSignal signal = new TerminationSignal();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> signal.handleShutdown(stopRequest), "shutdown"));
         try {

@@ -1,7 +1,6 @@
 package org.gridmarket.simulation.fleet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventListener;
@@ -21,14 +20,13 @@ public final class LiveFleet extends Fleet {
     private static final long HERD_DURATION_MILLIS = 2 * 3_600_000;
 
     private final DevicePopulation population;
-    private final long supplyEndMillis;
     private final AtomicLong windDropMillis = new AtomicLong(NEVER);
     private final AtomicLong herdMillis = new AtomicLong(NEVER);
     private final Thread backgroundThread = new Thread(this::runInBackground, "live-fleet");
 
     public LiveFleet(ClusterFile cluster, Scenario scenario, LiveFleetOptions options) {
         super(cluster, scenario, options.partition(), reason -> LOGGER.warn("skipped a row: {}", reason));
-        supplyEndMillis = scenario.getEndMillis();
+        endMillis.accumulate(scenario.getEndMillis());
         population = new DevicePopulation(connection, scenario, options);
     }
 
@@ -42,27 +40,20 @@ public final class LiveFleet extends Fleet {
 
     private void runInBackground() {
         try {
-            tradeUntil(supplyEndMillis, (shardId, event) -> {});
+            tradeUntilEnd((shardId, event) -> {});
         } catch (InterruptedException | RuntimeException exception) {
             connection.recordFailure(exception);
         }
     }
 
     @Override
-    public long runUntil(long untilMillis, Path outputDirectory) throws InterruptedException {
-        try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
-            tradeUntil(Math.min(untilMillis, supplyEndMillis), recorder::addEvent);
-            return recorder.writeFiles(connection);
-        }
-    }
-
-    private void tradeUntil(long endMillis, EventListener listener) throws InterruptedException {
+    void tradeUntilEnd(EventListener listener) throws InterruptedException {
         connection.watchForFailure(connection
                 .getClient()
                 .subscribeQuotes(connection.getFeederIds(), population::applyQuote)
                 .getCompletion());
         connection.subscribeEvents(population::applyEvent, listener);
-        for (long nowMillis = connection.pollClock(); nowMillis < endMillis; nowMillis = connection.pollClock()) {
+        for (long nowMillis = connection.pollClock(); nowMillis < endMillis.get(); nowMillis = connection.pollClock()) {
             operations.sendDueOperations(nowMillis);
             if (clearIfDue(windDropMillis, nowMillis)) {
                 operations.startWindDrop(new WindDrop(nowMillis + WIND_DROP_DURATION_MILLIS), nowMillis);

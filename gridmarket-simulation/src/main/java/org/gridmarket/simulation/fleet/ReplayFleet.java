@@ -2,12 +2,12 @@ package org.gridmarket.simulation.fleet;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventListener;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
@@ -33,6 +33,7 @@ public final class ReplayFleet extends Fleet {
     private final Long2IntOpenHashMap earlierCommandCounts = new Long2IntOpenHashMap();
 
     private boolean hasReadHistory;
+    private volatile long startMillis;
 
     /** Connects. {@code skippedRows} receives, on any thread, the reason for each row that no market decides. */
     public ReplayFleet(ClusterFile cluster, Scenario scenario, Partition partition, Consumer<String> skippedRows) {
@@ -45,46 +46,47 @@ public final class ReplayFleet extends Fleet {
     }
 
     @Override
-    public long runUntil(long untilMillis, Path outputDirectory) throws InterruptedException {
-        try (Cursor<OrderRow> orders = scenario.openOrders(skippedRows);
-                ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
-            operations.sendDueOperations(Math.min(untilMillis, connection.pollClock()));
-            connection.subscribeEvents(this::countEarlierCommand, recorder::addEvent);
+    void tradeUntilEnd(EventListener listener) throws InterruptedException {
+        try (Cursor<OrderRow> orders = scenario.openOrders(skippedRows)) {
+            operations.sendDueOperations(Math.min(endMillis.get(), connection.pollClock()));
+            connection.subscribeEvents(this::countEarlierCommand, listener);
             synchronized (this) {
                 hasReadHistory = true;
             }
             operations.awaitCommits();
-            long lastOrderMillis = sendOrders(orders, untilMillis);
-            waitUntil(Math.min(untilMillis, operations.getLastOperationMillis()), untilMillis);
-            if (untilMillis != NO_END || connection.computeRealMillisUntil(lastOrderMillis) <= MAX_FINAL_WAIT_MILLIS) {
-                waitUntil(Math.min(untilMillis, lastOrderMillis), untilMillis);
+            startMillis = connection.pollClock();
+            long lastOrderMillis = sendOrders(orders);
+            waitUntil(operations.getLastOperationMillis());
+            if (endMillis.get() != NO_END
+                    || connection.computeRealMillisUntil(lastOrderMillis) <= MAX_FINAL_WAIT_MILLIS) {
+                waitUntil(lastOrderMillis);
             }
             operations.awaitCommits();
-            return recorder.writeFiles(connection);
         }
     }
 
-    /** Sends the rows up to {@code untilMillis}, and returns the last time at which a row that it read matters. */
-    private long sendOrders(Cursor<OrderRow> orders, long untilMillis) throws InterruptedException {
+    /** Sends the rows up to {@link #endMillis}, and returns the last time at which a row that it read matters. */
+    private long sendOrders(Cursor<OrderRow> orders) throws InterruptedException {
         long supplyEndMillis = scenario.getEndMillis();
-        long endMillis = 0;
+        long lastMillis = 0;
         for (OrderRow row = orders.readNext(); row != null; row = orders.readNext()) {
             long deadlineMillis = row.terms() == null ? 0 : row.terms().deadlineMillis();
-            endMillis = Math.max(endMillis, Math.max(row.timeMillis(), Math.min(deadlineMillis, supplyEndMillis)));
-            if (row.timeMillis() > untilMillis) {
+            lastMillis = Math.max(lastMillis, Math.max(row.timeMillis(), Math.min(deadlineMillis, supplyEndMillis)));
+            waitUntil(row.timeMillis());
+            if (row.timeMillis() > endMillis.get()) {
                 break;
             }
-            waitUntil(row.timeMillis(), untilMillis);
             sendOrder(row);
         }
-        return endMillis;
+        return lastMillis;
     }
 
-    private void waitUntil(long timeMillis, long untilMillis) throws InterruptedException {
+    /** Sends the operations that become due until {@code timeMillis} or {@link #endMillis}, whichever is first. */
+    private void waitUntil(long timeMillis) throws InterruptedException {
         while (true) {
             long nowMillis = connection.pollClock();
-            operations.sendDueOperations(Math.min(nowMillis, untilMillis));
-            if (nowMillis >= timeMillis) {
+            operations.sendDueOperations(Math.min(nowMillis, endMillis.get()));
+            if (nowMillis >= Math.min(timeMillis, endMillis.get())) {
                 return;
             }
             Thread.sleep(FleetConnection.POLL_MILLIS);
@@ -102,7 +104,7 @@ public final class ReplayFleet extends Fleet {
 
     private void handleResult(OrderRow row, CommandResult result) {
         if (result instanceof CommandResult.Decided decided) {
-            maxLagMillis.accumulate(decided.event().getTimeMillis() - row.timeMillis());
+            maxLagMillis.accumulate(decided.event().getTimeMillis() - Math.max(startMillis, row.timeMillis()));
         } else if (result instanceof CommandResult.Failed failed) {
             throw failed.exception();
         } else {
@@ -128,7 +130,7 @@ public final class ReplayFleet extends Fleet {
         return Hashing.combine(Hashing.hashText(command.deviceId()), command.computeFingerprint());
     }
 
-    /** Returns the longest market time from a row's time to its decision in this run. */
+    /** Returns the longest market time to a row's decision in this run, from its time or the run's start. */
     public long getMaxLagMillis() {
         return maxLagMillis.get();
     }
