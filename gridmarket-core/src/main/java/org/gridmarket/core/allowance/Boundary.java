@@ -15,6 +15,13 @@ import org.gridmarket.core.time.Horizon;
  * All powers are in W, in the direction of the row.
  */
 public final class Boundary {
+    public static final int NO_PRICE = Integer.MIN_VALUE;
+
+    /** Hears of each slot whose energy price has changed. */
+    public interface PriceListener {
+        void onPriceChange(int slot, int oldPrice, int newPrice);
+    }
+
     private final Horizon horizon;
     private final Table rows;
     private final Capacity capacity;
@@ -196,16 +203,16 @@ public final class Boundary {
     }
 
     /** Opens a row of a root with the flow that supply covers, and returns whether anything changed. */
-    public boolean setSupply(int row, int supplyWatts, int energyPrice) {
+    public boolean setSupply(int row, int supplyWatts) {
         boolean changed = link.setIncoming(row, Signal.TARGET, supplyWatts);
-        changed |= link.setIncoming(row, Signal.ENERGY_PRICE, energyPrice);
+
         changed |= link.setIncoming(row, Signal.TERMS, Signal.packTerms(0, Summary.SERVICE_LEVEL_COUNT, 0));
         copyFromLink(row);
         return changed;
     }
 
     /** Receives a signal, and returns the rows that it changes. */
-    public BitSet receive(Update signal) {
+    public BitSet receive(Update signal, PriceListener listener) {
         BitSet changedRows = new BitSet();
         link.receive(signal, changedRows::set);
         for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
@@ -215,7 +222,36 @@ public final class Boundary {
         if (recoveryPhase != RecoveryPhase.NONE) {
             copyAllFromLink();
         }
+        if (signal.prices != null) {
+            copyPrices(0, horizon.getSlotCount(), listener);
+        }
+        for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
+            // The slot may have entered the horizon after its price arrived.
+            copyPrices(Horizon.toSlot(row), Horizon.toSlot(row) + 1, listener);
+        }
         return changedRows;
+    }
+
+    /** Sets a root's energy prices by slot, with {@link #NO_PRICE} for a slot that has no supply. */
+    public void setPrices(int[] prices, PriceListener listener) {
+        if (link.setPrices(new EnergyPrices(horizon.getStartSecond(0), prices))) {
+            copyPrices(0, prices.length, listener);
+        }
+    }
+
+    private void copyPrices(int firstSlot, int endSlot, PriceListener listener) {
+        EnergyPrices prices = link.getPrices();
+        int firstPricedSlot = horizon.getSlot(prices.getStartSecond());
+        for (int slot = firstSlot; slot < endSlot; slot++) {
+            int row = slot * Horizon.ROWS_PER_SLOT;
+            int price = prices.getPrice(slot - firstPricedSlot);
+            if (price != NO_PRICE && price != getEnergyPrice(row)) {
+                int oldPrice = getEnergyPrice(row);
+                rows.set(row, Row.ENERGY_PRICE, price);
+                rows.set(Horizon.toOppositeRow(row), Row.ENERGY_PRICE, price);
+                listener.onPriceChange(slot, oldPrice, price);
+            }
+        }
     }
 
     private void copyAllFromLink() {
@@ -230,7 +266,7 @@ public final class Boundary {
                 Row.ALLOWANCE,
                 link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
         rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
-        rows.set(row, Row.ENERGY_PRICE, link.getIncoming(row, Signal.ENERGY_PRICE));
+
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
         boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row);
         rows.set(

@@ -42,6 +42,11 @@ public final class Link {
     private Forecast outgoingForecast = Forecast.EMPTY;
     private Forecast incomingForecast = Forecast.EMPTY;
     private long forecastChangeVersion;
+
+    /** The prices that a parent sends, or that a child has received. */
+    private EnergyPrices prices = EnergyPrices.EMPTY;
+
+    private long pricesChangeVersion;
     private long lastChangeVersion = 1;
     private long sentVersion;
     private long acknowledgedVersion;
@@ -141,6 +146,23 @@ public final class Link {
         forecastChangeVersion = markChanged();
     }
 
+    EnergyPrices getPrices() {
+        return prices;
+    }
+
+    /** Replaces the prices, and returns whether they changed. */
+    boolean setPrices(EnergyPrices newPrices) {
+        boolean changed = !prices.isEqualTo(newPrices);
+        prices = newPrices;
+        pricesChangeVersion = changed ? markChanged() : pricesChangeVersion;
+        return changed;
+    }
+
+    /** Passes the energy prices that arrived on {@code parentLink} on to this link's child. */
+    public void forwardPrices(Link parentLink) {
+        setPrices(parentLink.prices);
+    }
+
     private void markRowChanged(int row) {
         changeVersions.setLong(row, 0, markChanged());
         changedRows.set(row);
@@ -199,6 +221,7 @@ public final class Link {
         update.notBeforeSecond = horizon.getTradingSecond();
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
+        update.prices = pricesChangeVersion > acknowledgedVersion ? prices : null;
         update.rows = copyUnacknowledgedRows();
         recovery.amendUpdate(update);
         return update;
@@ -236,6 +259,7 @@ public final class Link {
         echoedMillis = update.echoedMillis;
         incomingHeader = update.header;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
+        prices = Objects.requireNonNullElse(update.prices, prices);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
         // Recovery changes totals without a row, so the rows that follow it count as changed.
@@ -245,6 +269,7 @@ public final class Link {
                 markRowChanged(row);
             }
             setOutgoingForecast(outgoingForecast);
+            pricesChangeVersion = pricesChangeVersion > 0 ? markChanged() : 0;
         }
 
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
@@ -312,6 +337,8 @@ public final class Link {
         outgoingForecast = outgoingForecast.transfer(codec);
         incomingForecast = incomingForecast.transfer(codec);
         forecastChangeVersion = codec.transfer(forecastChangeVersion);
+        prices = prices.transfer(codec);
+        pricesChangeVersion = codec.transfer(pricesChangeVersion);
         lastChangeVersion = codec.transfer(lastChangeVersion);
         sentVersion = codec.transfer(sentVersion);
         acknowledgedVersion = codec.transfer(acknowledgedVersion);

@@ -8,12 +8,10 @@ public final class Signal {
     /** The allowance that the child should hold. It releases what lies above both this and its floor. */
     public static final int TARGET = 2;
 
-    public static final int ENERGY_PRICE = 3;
-
     /** The result of {@link #packTerms}, with the flags below. It is 0 until the slot opens. */
-    public static final int TERMS = 4;
+    public static final int TERMS = 3;
 
-    static final int COLUMN_COUNT = 5;
+    static final int COLUMN_COUNT = 4;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;

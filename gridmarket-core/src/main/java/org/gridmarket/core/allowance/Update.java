@@ -26,6 +26,9 @@ public final class Update {
     @Nullable
     Forecast forecast;
 
+    @Nullable
+    EnergyPrices prices;
+
     /** For each row, its index followed by its columns. */
     int[] rows = new int[0];
 
@@ -64,14 +67,9 @@ public final class Update {
         if (codec.transfer(hasForecast())) {
             forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).transfer(codec);
         }
-        int length = codec.transfer(rows.length);
-        if (codec.isReading()) {
-            rows = new int[length];
+        if (codec.transfer(prices != null)) {
+            prices = Objects.requireNonNullElse(prices, EnergyPrices.EMPTY).transfer(codec);
         }
-        // Neighbouring points of a curve are often equal, so their differences encode to one byte.
-        for (int index = 0, previous = 0; index < length; index++) {
-            previous += codec.transfer(rows[index] - previous);
-            rows[index] = previous;
-        }
+        rows = codec.transferDeltas(rows);
     }
 }

@@ -32,14 +32,10 @@ final class Crosser {
     void crossQueues() {
         int slot = book.offers.findCrossingSlot(Horizon.toSlot(horizon.getFirstTradingRow()));
         for (;
-                slot >= 0 && isAwaited(Direction.IMPORT) && isAwaited(Direction.EXPORT);
+                slot >= 0 && orders.isAnyWaiting(Direction.IMPORT) && orders.isAnyWaiting(Direction.EXPORT);
                 slot = book.offers.findCrossingSlot(slot + 1)) {
             crossSlot(slot);
         }
-    }
-
-    private boolean isAwaited(Direction direction) {
-        return orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
     }
 
     private void crossSlot(int slot) {

@@ -146,7 +146,7 @@ final class CurveBuilder {
         book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
         long queuedWh = 0;
         int rankedSlotCount = horizon.countRankedSlots();
-        boolean waiting = orders.getQueuedCount(direction) + orders.getReleasePendingCount() > 0;
+        boolean waiting = orders.isAnyWaiting(direction);
         for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             book.workspace.topCosts[slot] =
                     book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentLadder.TOP_LEVEL);

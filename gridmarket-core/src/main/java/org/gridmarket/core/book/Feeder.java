@@ -119,6 +119,15 @@ public final class Feeder implements Allocator {
         }
     }
 
+    /** Notes that every price of {@code slot} has moved by {@code change}. */
+    public void shiftPrice(int slot, int change) {
+        book.offers.shiftPrice(slot, change);
+        if (book.orders.getQueuedCount() > 0) {
+            book.changedRows.set(Horizon.toRow(slot, Direction.IMPORT), Horizon.toRow(slot + 1, Direction.IMPORT));
+            curveTimer.request(Urgency.ROUTINE);
+        }
+    }
+
     private void recordBoundaryChange(int row) {
         if (book.offers.isReopening(row)) {
             queueTimer.request(Urgency.PROMPT);

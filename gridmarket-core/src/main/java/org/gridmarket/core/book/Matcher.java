@@ -2,11 +2,11 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
-import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.time.Horizon;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
@@ -129,7 +129,7 @@ final class Matcher {
             return orders.getMaxCost(order);
         }
         int price = book.quotes.getPrice(quoteVersion, slot);
-        return price == QuoteHistory.NO_PRICE
+        return price == Boundary.NO_PRICE
                 ? Integer.MIN_VALUE
                 : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
     }

@@ -112,17 +112,33 @@ final class Offers {
                     || importRent + 1 != rows.get(importRow, Row.QUOTED_RENT)
                     || exportRent + 1 != rows.get(exportRow, Row.QUOTED_RENT)) {
                 quoteRent(exportRow, exportRent);
-                // The quote takes the energy price of the row that is set last.
+
                 quoteRent(importRow, importRent);
             }
             refreshRow(importRow, price);
             refreshRow(exportRow, maker.computeCost(exportRow, 0));
-            // After clock skew the import row can open first, while the export row has no energy price yet.
+            // After clock skew the import row can open first.
             crossingSlots.set(
                     slot,
                     boundary.isOpen(exportRow)
                             && getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
         }
+    }
+
+    /** Does what {@link #refresh} would after only the energy price has moved, without reading the slot's rows. */
+    void shiftPrice(int slot, int change) {
+        int cheaperRow = Horizon.toRow(slot, change < 0 ? Direction.IMPORT : Direction.EXPORT);
+        costs[cheaperRow] -= Math.abs(change);
+        costs[Horizon.toOppositeRow(cheaperRow)] += Math.abs(change);
+        int openLevelCount = states[cheaperRow] & OPEN_LEVEL_COUNT;
+        if (openLevelCount > 0 && isAwaited(cheaperRow)) {
+            improvedRows.set(cheaperRow);
+            queueTimer.request(computeUrgency(cheaperRow, openLevelCount, openLevelCount));
+        }
+    }
+
+    private boolean isAwaited(int row) {
+        return orders.isAnyWaiting(Horizon.toDirection(row));
     }
 
     private void quoteRent(int row, int rent) {
@@ -143,7 +159,7 @@ final class Offers {
     private void refreshRow(int row, int cost) {
         int openLevelCount = countOpenLevels(row);
         int oldOpenLevelCount = states[row] & OPEN_LEVEL_COUNT;
-        boolean waiting = orders.getQueuedCount(Horizon.toDirection(row)) + orders.getReleasePendingCount() > 0;
+        boolean waiting = isAwaited(row);
         // A row at the gate stays open with headroom that is too small for a whole Wh, so a rise must wake the queue.
         int smallWatts = horizon.hasReachedGate(Horizon.toSlot(row))
                 ? (int) Math.min(getFreeWatts(row), Units.SECONDS_PER_HOUR)
@@ -161,13 +177,16 @@ final class Offers {
 
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
     private Urgency computeUrgency(int row, int openLevelCount, int oldOpenLevelCount) {
+        boolean atGate = horizon.hasReachedGate(Horizon.toSlot(row));
+        if (!atGate && openLevelCount <= oldOpenLevelCount) {
+            return Urgency.ROUTINE;
+        }
         long headroomPercent = getHeadroom(row, Math.min(oldOpenLevelCount, openLevelCount - 1))
                 * 100
                 / Math.max(1, boundary.getTradingLimit(row));
-        boolean prompt = horizon.hasReachedGate(Horizon.toSlot(row))
-                ? headroomPercent >= MAX_IDLE_PERCENT_AT_GATE
-                : headroomPercent >= MAX_IDLE_PERCENT && openLevelCount > oldOpenLevelCount;
-        return prompt ? Urgency.PROMPT : Urgency.ROUTINE;
+        return headroomPercent >= (atGate ? MAX_IDLE_PERCENT_AT_GATE : MAX_IDLE_PERCENT)
+                ? Urgency.PROMPT
+                : Urgency.ROUTINE;
     }
 
     private int countOpenLevels(int row) {

@@ -310,6 +310,7 @@ public final class Clearing implements Allocator {
             for (int field = Signal.Header.PRESSURE_PERMILLE; field < outlookFields.length; field++) {
                 child.getLink().setOutgoingHeader(field, outlookFields[field]);
             }
+            child.getLink().forwardPrices(boundary.getLink());
             child.getLink().flush(network);
         }
     }
@@ -339,7 +340,7 @@ public final class Clearing implements Allocator {
         for (int index = 0; index < children.length; index++) {
             Link link = children[index].getLink();
             link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
-            link.setOutgoing(row, Signal.ENERGY_PRICE, boundary.getEnergyPrice(row));
+
             link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
         }
     }

@@ -16,10 +16,12 @@ import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.state.Codec;
@@ -181,7 +183,7 @@ final class Market {
             throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");
         }
         supply.publish(slots);
-        supply.updateBoundary(allocator);
+        supply.updateBoundary(allocator, this::applyPriceChange);
     }
 
     private void applyForecastChange() {
@@ -213,9 +215,22 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
-        allocator.invalidateAll(boundary.receive(update));
+        allocator.invalidateAll(boundary.receive(update, this::applyPriceChange));
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
+        }
+    }
+
+    /** Unless the operator's caps cut a rent, all prices of the slot move with the energy price and nothing else changes. */
+    private void applyPriceChange(int slot, int oldPrice, int newPrice) {
+        if (RentLadder.isCapped(context.rules, oldPrice) || RentLadder.isCapped(context.rules, newPrice)) {
+            allocator.invalidate(Horizon.toRow(slot, Direction.IMPORT));
+            allocator.invalidate(Horizon.toRow(slot, Direction.EXPORT));
+        } else {
+            quotes.shiftPrice(slot, newPrice - oldPrice);
+            if (allocator instanceof Feeder feeder) {
+                feeder.shiftPrice(slot, newPrice - oldPrice);
+            }
         }
     }
 
@@ -226,7 +241,7 @@ final class Market {
             applyForecastChange();
         }
         allocator.report();
-        supply.updateBoundary(allocator);
+        supply.updateBoundary(allocator, this::applyPriceChange);
         Link link = boundary.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
         confirmChanges();

@@ -182,6 +182,11 @@ public final class OrderTable {
         return direction == Direction.IMPORT ? queuedBuyCount : queuedSellCount;
     }
 
+    /** Returns whether a queued order or a pending release may wait for headroom in {@code direction}. */
+    public boolean isAnyWaiting(Direction direction) {
+        return getQueuedCount(direction) + releasePendingCount > 0;
+    }
+
     public int getReleasePendingCount() {
         return releasePendingCount;
     }

@@ -1,5 +1,7 @@
 package org.gridmarket.core.pricing;
 
+import static org.gridmarket.core.allowance.Boundary.NO_PRICE;
+
 import java.util.Arrays;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
@@ -16,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * stands for every later version, so a market with no change costs nothing.
  */
 public final class QuoteHistory {
-    public static final int NO_PRICE = Integer.MIN_VALUE;
 
     private static final int ENTRY_COUNT = ShardClock.VALID_QUOTE_COUNT;
     private static final int FIRST_VERSION = 0;
@@ -60,6 +61,14 @@ public final class QuoteHistory {
         nextEntry[PRICES + slot] = price;
     }
 
+    /** Moves the price of {@code slot}, if it has one, by {@code change} in the next quote. */
+    public void shiftPrice(int slot, int change) {
+        if (nextEntry[PRICES + slot] != NO_PRICE) {
+            nextEntry[PRICES + slot] += change;
+            changed = true;
+        }
+    }
+
     public boolean hasChanges() {
         return changed;
     }
@@ -82,7 +91,7 @@ public final class QuoteHistory {
         System.arraycopy(nextRents, Horizon.ROWS_PER_SLOT, nextRents, 0, nextRents.length - Horizon.ROWS_PER_SLOT);
     }
 
-    /** Returns the price of {@code slot} in the valid quote {@code version}, or {@link #NO_PRICE}. */
+    /** Returns the price of {@code slot} in the valid quote {@code version}, or {@link Boundary#NO_PRICE}. */
     public int getPrice(long version, int slot) {
         for (int age = 0; age < ENTRY_COUNT; age++) {
             int entry = Math.floorMod(latestEntry - age, ENTRY_COUNT);

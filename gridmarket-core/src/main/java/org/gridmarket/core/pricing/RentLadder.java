@@ -31,6 +31,12 @@ public final class RentLadder {
         return (int) IntegerMath.clamp(rent, 0, maxRent);
     }
 
+    /** Returns whether the operator's caps cut any rent at {@code energyPrice}. */
+    public static boolean isCapped(Rules rules, long energyPrice) {
+        return Math.min(rules.get(Parameter.PRICE_CAP) - energyPrice, energyPrice - rules.get(Parameter.PRICE_FLOOR))
+                < rules.get(Parameter.MAX_CURVE_RENT);
+    }
+
     /** Returns the least allowance at which all of {@code demandWatts} is priced at {@code level} or below. */
     public static long computeAllowance(long demandWatts, int level) {
         long utilisation = (long) FREE_UTILISATION_PERMILLE * TOP_LEVEL + (long) PRICED_UTILISATION_PERMILLE * level;

@@ -1,6 +1,8 @@
 package org.gridmarket.core.pricing;
 
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,31 +38,30 @@ public final class Supply {
     }
 
     /** Sets the boundary of every published slot from the root's own summary. */
-    public void updateBoundary(Allocator allocator) {
+    public void updateBoundary(Allocator allocator, Boundary.PriceListener listener) {
         if (tranchesByStartMillis.isEmpty()) {
             return;
         }
         tranchesByStartMillis.headMap(horizon.getStartMillis(0)).clear();
-        tranchesByStartMillis
-                .headMap(horizon.getStartMillis(horizon.getSlotCount()))
-                .forEach((startMillis, tranches) -> {
-                    int importRow = Horizon.toRow(horizon.getSlot(startMillis / 1000), Direction.IMPORT);
-                    int exportRow = Horizon.toOppositeRow(importRow);
-                    long baseWatts = boundary.getCapacity().getBaseWatts(importRow);
-                    int price =
-                            findMarginalPrice(tranches, baseWatts + getMeanWatts(importRow) - getMeanWatts(exportRow));
-                    long flexibleWatts = -baseWatts;
-                    for (Tranche tranche : tranches) {
-                        flexibleWatts += tranche.quantityWatts();
-                    }
-                    boolean changed = boundary.setSupply(
-                            importRow, (int) IntegerMath.clamp(flexibleWatts, 0, Limits.MAX_FLEXIBLE_WATTS), price);
-                    changed |= boundary.setSupply(exportRow, Limits.MAX_FLEXIBLE_WATTS, price);
-                    if (changed) {
-                        allocator.invalidate(importRow);
-                        allocator.invalidate(exportRow);
-                    }
-                });
+        BitSet changedRows = new BitSet();
+        int[] prices = new int[horizon.getSlotCount()];
+        Arrays.fill(prices, Boundary.NO_PRICE);
+        tranchesByStartMillis.headMap(horizon.getStartMillis(prices.length)).forEach((startMillis, tranches) -> {
+            int slot = horizon.getSlot(startMillis / 1000);
+            int importRow = Horizon.toRow(slot, Direction.IMPORT);
+            int exportRow = Horizon.toOppositeRow(importRow);
+            long baseWatts = boundary.getCapacity().getBaseWatts(importRow);
+            prices[slot] = findMarginalPrice(tranches, baseWatts + getMeanWatts(importRow) - getMeanWatts(exportRow));
+            long flexibleWatts = -baseWatts;
+            for (Tranche tranche : tranches) {
+                flexibleWatts += tranche.quantityWatts();
+            }
+            changedRows.set(importRow, boundary.setSupply(importRow, (int)
+                    IntegerMath.clamp(flexibleWatts, 0, Limits.MAX_FLEXIBLE_WATTS)));
+            changedRows.set(exportRow, boundary.setSupply(exportRow, Limits.MAX_FLEXIBLE_WATTS));
+        });
+        boundary.setPrices(prices, listener);
+        allocator.invalidateAll(changedRows);
     }
 
     private long getMeanWatts(int row) {

@@ -115,6 +115,17 @@ public final class Codec {
         return result;
     }
 
+    /** Transfers each element as its difference from the one before, so that equal neighbours take one byte. */
+    public int[] transferDeltas(int[] values) {
+        int length = transfer(values.length);
+        int[] result = reading ? new int[length] : values;
+        for (int index = 0, previous = 0; index < length; index++) {
+            previous += transfer(result[index] - previous);
+            result[index] = previous;
+        }
+        return result;
+    }
+
     /** Transfers the first {@code count} elements of {@code values} in place, as one memory copy. */
     public void transferInts(int[] values, int count) {
         if (reading) {
