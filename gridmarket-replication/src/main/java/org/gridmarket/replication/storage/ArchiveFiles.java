@@ -21,7 +21,7 @@ final class ArchiveFiles {
     private ArchiveFiles() {}
 
     static void writeRecords(Path file, SegmentedLog log, long firstIndex, long lastIndex) throws IOException {
-        try (OutputStream fileOutput = Files.newOutputStream(file);
+        try (OutputStream fileOutput = DirectFiles.createFile(file);
                 OutputStream output = new ZstdOutputStreamNoFinalizer(fileOutput, COMPRESSION_LEVEL)) {
             output.write(FileFormat.encodeBlock(new byte[0]));
             WritableByteChannel channel = Channels.newChannel(output);

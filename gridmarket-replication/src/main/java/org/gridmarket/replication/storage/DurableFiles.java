@@ -16,12 +16,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** File operations with explicit durability. */
 final class DurableFiles {
     private static final String TEMPORARY_FILE_NAME = "write.tmp";
-    private static final int CHECKSUM_BUFFER_BYTES = 128 << 10;
 
     private DurableFiles() {}
 
@@ -86,19 +84,6 @@ final class DurableFiles {
             }
         }
         return buffer.flip();
-    }
-
-    /** Returns the CRC32C of the first {@code lengthBytes} of {@code file}. */
-    static int computeChecksum(Path file, long lengthBytes) throws IOException {
-        CRC32C checksum = new CRC32C();
-        ByteBuffer buffer = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES);
-        try (FileChannel channel = FileChannel.open(file)) {
-            for (long offset = 0; offset < lengthBytes; offset += CHECKSUM_BUFFER_BYTES) {
-                buffer.clear().limit((int) Math.min(CHECKSUM_BUFFER_BYTES, lengthBytes - offset));
-                checksum.update(readFully(file, channel, offset, buffer));
-            }
-        }
-        return (int) checksum.getValue();
     }
 
     /** Formats a log index as a file name that sorts numerically. */

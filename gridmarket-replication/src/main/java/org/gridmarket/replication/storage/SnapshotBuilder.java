@@ -121,7 +121,7 @@ public final class SnapshotBuilder {
                 .setSnapshotIndex(index)
                 .setName(path.getFileName().toString())
                 .setLengthBytes(lengthBytes)
-                .setCrc32C(DurableFiles.computeChecksum(path, lengthBytes))
+                .setCrc32C(DirectFiles.computeChecksum(path, lengthBytes))
                 .build();
     }
 }

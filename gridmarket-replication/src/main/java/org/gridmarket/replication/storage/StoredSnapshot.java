@@ -135,7 +135,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
 
     static boolean hasContent(Path path, SnapshotFile expected) throws IOException {
         return hasLength(path, expected.getLengthBytes())
-                && DurableFiles.computeChecksum(path, expected.getLengthBytes()) == expected.getCrc32C();
+                && DirectFiles.computeChecksum(path, expected.getLengthBytes()) == expected.getCrc32C();
     }
 
     private static boolean hasLength(Path path, long minLengthBytes) throws IOException {

@@ -2,16 +2,16 @@ package org.gridmarket.server.shard;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.storage.DirectFiles;
 
 /**
  * The state file of a snapshot: length-prefixed chunks, of which the first is the {@link SnapshotHeader} and the last
@@ -24,26 +24,22 @@ final class SnapshotFile {
     private SnapshotFile() {}
 
     /** Creates the file with its header. The caller adds the markets' chunks and the empty one. */
-    static FileChannel createFile(Path directory, SnapshotHeader header) throws IOException {
-        FileChannel channel = FileChannel.open(
-                directory.resolve(NAME),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.WRITE);
+    static DataOutputStream createFile(Path directory, SnapshotHeader header) throws IOException {
+        DataOutputStream output = new DataOutputStream(DirectFiles.createFile(directory.resolve(NAME)));
         try {
-            writeChunk(channel, ByteBuffer.wrap(header.toByteArray()));
-            return channel;
+            writeChunk(output, ByteBuffer.wrap(header.toByteArray()));
+            return output;
         } catch (IOException exception) {
-            channel.close();
+            output.close();
             throw exception;
         }
     }
 
-    static void writeChunk(FileChannel channel, ByteBuffer chunk) throws IOException {
-        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).putInt(0, chunk.remaining());
-        while (length.hasRemaining() || chunk.hasRemaining()) {
-            channel.write(new ByteBuffer[] {length, chunk});
-        }
+    /** Writes the remaining bytes of {@code chunk}, which must be backed by an array, without consuming them. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    static void writeChunk(DataOutputStream output, ByteBuffer chunk) throws IOException {
+        output.writeInt(chunk.remaining());
+        output.write(chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.remaining());
     }
 
     /** Streams the file to {@code loader}, which may iterate over the chunks once. */

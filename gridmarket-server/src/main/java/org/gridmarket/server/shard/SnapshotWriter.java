@@ -1,8 +1,8 @@
 package org.gridmarket.server.shard;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -28,7 +28,7 @@ final class SnapshotWriter implements SnapshotTask {
     private final List<History.Segment> segments;
 
     // Guarded by the state's lock until the markets are complete.
-    private @Nullable FileChannel directChannel;
+    private @Nullable DataOutputStream directOutput;
     private @Nullable IOException directFailure;
 
     private boolean complete;
@@ -49,8 +49,8 @@ final class SnapshotWriter implements SnapshotTask {
 
     @Override
     public void writeTo(SnapshotSink sink) throws IOException {
-        try (FileChannel channel = SnapshotFile.createFile(sink.getDirectory(), header)) {
-            writeChunks(channel);
+        try (DataOutputStream output = SnapshotFile.createFile(sink.getDirectory(), header)) {
+            writeChunks(output);
         } finally {
             // After a write error the markets must still finish this snapshot, or they could not start the next.
             while (!complete) {
@@ -83,25 +83,25 @@ final class SnapshotWriter implements SnapshotTask {
         }
     }
 
-    private void writeChunks(FileChannel channel) throws IOException {
+    private void writeChunks(DataOutputStream output) throws IOException {
         if (!defersWrites) {
             state.callLocked(applier -> {
-                directChannel = channel;
+                directOutput = output;
                 chunks.forEach(this::acceptChunk);
                 chunks.clear();
-                return channel;
+                return output;
             });
         }
         while (!complete) {
             encodeNextMarket();
             for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
-                SnapshotFile.writeChunk(channel, chunk);
+                SnapshotFile.writeChunk(output, chunk);
             }
         }
         if (directFailure != null) {
             throw directFailure;
         }
-        SnapshotFile.writeChunk(channel, ByteBuffer.allocate(0));
+        SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
     }
 
     private void encodeNextMarket() {
@@ -110,13 +110,13 @@ final class SnapshotWriter implements SnapshotTask {
 
     /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
     private void acceptChunk(ByteBuffer chunk) {
-        if (directChannel == null) {
+        if (directOutput == null) {
             chunks.add(ByteBuffer.allocate(chunk.remaining())
                     .put(chunk.duplicate())
                     .flip());
         } else if (directFailure == null) {
             try {
-                SnapshotFile.writeChunk(directChannel, chunk.duplicate());
+                SnapshotFile.writeChunk(directOutput, chunk);
             } catch (IOException exception) {
                 directFailure = exception;
             }
