@@ -138,6 +138,7 @@ final class RaftNode<C> {
                             if (!status.isOk()) {
                                 throw RaftStatuses.toException(status);
                             }
+                            endpoint.sendDeferredEntries();
                         },
                         context.workers());
     }

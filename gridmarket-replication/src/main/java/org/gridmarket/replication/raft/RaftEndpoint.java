@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -23,12 +24,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.transport.ChannelType;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class RaftEndpoint {
     private static final int MAX_QUEUED_REQUESTS = 256;
     private static final int ELECTION_TIMEOUTS_PER_DISK_STALL = 3;
+    /** Longer than a usual commit within a data centre, and shorter than a follower's garbage collection. */
+    private static final long HEDGE_DELAY_MILLIS = 12;
 
     private record LeaderContact(String leaderId, long receivedNanos) {}
 
@@ -54,7 +57,9 @@ public final class RaftEndpoint {
 
     private final Semaphore requestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
     /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
-    private final ExecutorService executor;
+    private final ScheduledThreadPoolExecutor executor;
+
+    private final AppendDeferral deferral;
 
     private volatile @Nullable LeaderContact leaderContact;
     /** The term of a candidate that this replica refused, until it hears from a leader or grants a vote. Otherwise 0. */
@@ -69,7 +74,11 @@ public final class RaftEndpoint {
         this.gate = gate;
         this.arbiter =
                 new PreVoteArbiter(context.transport().getNodeId(), context.electionTimeout(), System.nanoTime());
-        this.executor = Executors.newSingleThreadExecutor(new DefaultThreadFactory("raft-" + context.groupId(), true));
+        this.executor = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-" + context.groupId(), true));
+        executor.setRemoveOnCancelPolicy(true);
+        this.deferral = new AppendDeferral(
+                hedge -> executor.schedule(hedge, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS),
+                () -> context.storage().getLastPosition().index());
     }
 
     /** Returns this node if it leads, or else the leader that was heard within the election timeout. Takes no lock. */
@@ -114,9 +123,35 @@ public final class RaftEndpoint {
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
-        if (request instanceof AppendEntriesRequest append && append.getEntriesCount() == 0) {
+        Runnable transmission = () -> transmitRequest(peerId, request, timeout, callback);
+        if (!(request instanceof AppendEntriesRequest append)) {
+            deferral.sendDeferred();
+            transmission.run();
+        } else if (append.getEntriesCount() == 0) {
             logIndexesByFollowerId.put(peerId, append.getPrevLogIndex());
+            deferral.setFollowerIds(listFollowerIds());
+            deferral.sendNow(peerId, transmission);
+        } else {
+            deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), transmission);
         }
+    }
+
+    /** Sends the entries that wait for a follower's next heartbeat. */
+    public void sendDeferredEntries() {
+        deferral.sendDeferred();
+    }
+
+    private List<String> listFollowerIds() {
+        return Memberships.listMembers(context.storage().getMembership()).stream()
+                .filter(memberId -> !memberId.equals(context.transport().getNodeId()))
+                .toList();
+    }
+
+    private static long getLastIndex(AppendEntriesRequest append) {
+        return append.getPrevLogIndex() + append.getEntriesCount();
+    }
+
+    private void transmitRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
         CompletableFuture<ByteString> response =
                 isDiskStalled() || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
                         ? CompletableFuture.failedFuture(
@@ -127,7 +162,13 @@ public final class RaftEndpoint {
         response.whenCompleteAsync(
                 (payload, error) -> {
                     try {
-                        callback.complete(error == null ? RaftMessages.decode(payload) : null, error);
+                        Message message = error == null ? RaftMessages.decode(payload) : null;
+                        if (request instanceof AppendEntriesRequest append
+                                && message instanceof AppendEntriesResponse result
+                                && result.getSuccess()) {
+                            deferral.recordAcknowledgment(peerId, getLastIndex(append));
+                        }
+                        callback.complete(message, error);
                     } catch (IOException e) {
                         callback.complete(null, e);
                     }

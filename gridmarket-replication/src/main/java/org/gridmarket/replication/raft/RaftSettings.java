@@ -19,7 +19,7 @@ public final class RaftSettings {
     private static final int ELECTION_JITTER_DIVISOR = 2;
     // These two bound the bytes that a heartbeat queues behind while a follower catches up.
     private static final int MAX_APPEND_REQUEST_BYTES = 256 << 10;
-    private static final int MAX_APPEND_REQUESTS_IN_FLIGHT = 16;
+    static final int MAX_APPEND_REQUESTS_IN_FLIGHT = 16;
     private static final int MAX_BYTES_PER_FSYNC = 4 << 20;
     private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(1);
 

@@ -1,0 +1,133 @@
+package org.gridmarket.replication.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's new entries at once only to the primary follower, which is the first to have acknowledged the latest
+ * entry. The others get them with their next heartbeat, which saves them a packet and an fsync for each entry. An entry
+ * that does not commit in time is hedged: every deferred request is sent.
+ *
+ * <p>To Raft this is only a network delay, because each peer's requests keep their order. Thread-safe.
+ */
+final class AppendDeferral {
+    /** Below the library's limit on requests in flight, so that a hedge can always send the newest entry. */
+    static final int MAX_DEFERRED_REQUESTS = RaftSettings.MAX_APPEND_REQUESTS_IN_FLIGHT - 4;
+    /** Bounds what a hedged entry queues behind. */
+    static final int MAX_DEFERRED_BYTES = 256 << 10;
+
+    private final Function<Runnable, Future<?>> hedgeScheduler;
+    private final LongSupplier durableIndex;
+    private final Map<String, Backlog> backlogsByPeerId = new HashMap<>();
+    private List<String> followerIds = List.of();
+    private @Nullable String primaryId;
+    private @Nullable Future<?> hedgeTimer;
+    /** The index whose commit cancels {@link #hedgeTimer}. */
+    private long hedgeIndex;
+
+    private long acknowledgedIndex;
+    private long deferredIndex;
+
+    private static final class Backlog {
+        final List<Runnable> transmissions = new ArrayList<>();
+        long sizeBytes;
+    }
+
+    /**
+     * @param hedgeScheduler runs a task after the hedge delay
+     * @param durableIndex returns the last index on the leader's own disk
+     */
+    AppendDeferral(Function<Runnable, Future<?>> hedgeScheduler, LongSupplier durableIndex) {
+        this.hedgeScheduler = hedgeScheduler;
+        this.durableIndex = durableIndex;
+    }
+
+    /** Runs {@code transmission} of a request without entries now, after the peer's deferred ones. */
+    synchronized void sendNow(String peerId, Runnable transmission) {
+        Backlog backlog = backlogsByPeerId.remove(peerId);
+        if (backlog != null) {
+            backlog.transmissions.forEach(Runnable::run);
+        }
+        transmission.run();
+    }
+
+    /** Runs {@code transmission} of the entries up to {@code lastIndex}, now or later. */
+    synchronized void sendEntries(String peerId, long lastIndex, int sizeBytes, Runnable transmission) {
+        Backlog backlog = backlogsByPeerId.computeIfAbsent(peerId, id -> new Backlog());
+        boolean isCatchingUp = lastIndex <= acknowledgedIndex;
+        boolean isFull = backlog.transmissions.size() >= MAX_DEFERRED_REQUESTS
+                || backlog.sizeBytes + sizeBytes > MAX_DEFERRED_BYTES;
+        boolean isSecondary = primaryId != null && !primaryId.equals(peerId) && followerIds.contains(peerId);
+        if (!isSecondary || isCatchingUp || isFull) {
+            sendNow(peerId, transmission);
+            return;
+        }
+        backlog.transmissions.add(transmission);
+        backlog.sizeBytes += sizeBytes;
+        deferredIndex = lastIndex;
+        if (hedgeTimer == null) {
+            startHedgeTimer();
+        }
+    }
+
+    /** Sets the other members. Only in a group of three do the leader and one of them form a majority without another. */
+    synchronized void setFollowerIds(List<String> followerIds) {
+        this.followerIds = followerIds.size() == 2 ? followerIds : List.of();
+    }
+
+    /** Records that {@code peerId} has stored the entries up to {@code lastIndex}. */
+    synchronized void recordAcknowledgment(String peerId, long lastIndex) {
+        if (lastIndex > acknowledgedIndex && followerIds.contains(peerId)) {
+            acknowledgedIndex = lastIndex;
+            primaryId = peerId;
+            advanceHedgeTimer();
+        }
+    }
+
+    /** Sends every deferred request, and defers no more until the next entry is acknowledged. */
+    synchronized void sendDeferred() {
+        primaryId = null;
+        cancelHedgeTimer();
+        List.copyOf(backlogsByPeerId.keySet()).forEach(peerId -> sendNow(peerId, () -> {}));
+    }
+
+    private void startHedgeTimer() {
+        hedgeIndex = deferredIndex;
+        hedgeTimer = hedgeScheduler.apply(this::hedgeIfUncommitted);
+    }
+
+    private long getCommitIndex() {
+        return Math.min(acknowledgedIndex, durableIndex.getAsLong());
+    }
+
+    private void advanceHedgeTimer() {
+        long commitIndex = getCommitIndex();
+        if (hedgeTimer != null && commitIndex >= hedgeIndex) {
+            cancelHedgeTimer();
+            if (deferredIndex > commitIndex) {
+                startHedgeTimer();
+            }
+        }
+    }
+
+    private void cancelHedgeTimer() {
+        if (hedgeTimer != null) {
+            hedgeTimer.cancel(false);
+            hedgeTimer = null;
+        }
+    }
+
+    private synchronized void hedgeIfUncommitted() {
+        if (getCommitIndex() < hedgeIndex) {
+            sendDeferred();
+        } else {
+            advanceHedgeTimer();
+        }
+    }
+}
