@@ -87,6 +87,7 @@ public final class BenchReport {
         addPeriod(json, measured);
         json.put("maxQuoteAgeMillis", getTotal(Total.MAX_QUOTE_AGE_MILLIS))
                 .put("maxExecutedQuoteAgeMillis", getTotal(Total.MAX_EXECUTED_QUOTE_AGE_MILLIS))
+                .put("followerLagEntries", getTotal(Total.MAX_FOLLOWER_LAG_ENTRIES))
                 .put("violations", countViolations());
         ArrayNode examples = json.putArray("violationExamples");
         measurements.violationExamples().forEach(examples::add);

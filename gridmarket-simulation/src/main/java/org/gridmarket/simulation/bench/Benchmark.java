@@ -185,6 +185,9 @@ public final class Benchmark implements AutoCloseable {
         Total.MAX_BOOK_FILL_MILLIS.addTo(totals, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         // Promotes the checks' new state now, so that young collections do not copy it while latency is measured.
         System.gc();
+        if (partition.count() == 1) {
+            FollowerLag.awaitCatchUp(client);
+        }
     }
 
     private void observeLoad(long startNanos, List<Long> serverPids) throws InterruptedException {
@@ -197,6 +200,9 @@ public final class Benchmark implements AutoCloseable {
         sampleRefusals(startNanos, profile.warmUpSeconds(), seconds.size());
         shardsById.values().forEach(shard -> shard.checker().stopMeasuring());
         resources.addUsage(totals);
+        if (partition.number() == 1) {
+            Total.MAX_FOLLOWER_LAG_ENTRIES.addTo(totals, FollowerLag.readMaxEntryCount(client));
+        }
     }
 
     private void sampleRefusals(long startNanos, int fromSecond, int toSecond) throws InterruptedException {
