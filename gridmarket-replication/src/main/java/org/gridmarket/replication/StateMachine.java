@@ -29,6 +29,14 @@ public interface StateMachine<C> {
      */
     void apply(long index, long term, ByteBuffer data, @Nullable C context) throws IOException;
 
+    /**
+     * Returns whether a follower should apply entries only a few times a second. Long runs find code and data in the
+     * processor's cache, but leave the follower's state older.
+     */
+    default boolean prefersBatchedApply() {
+        return false;
+    }
+
     /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */
     default int getRulesVersion() {
         return 0;

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
 final class StateMachineDriver<C> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+    private static final long BATCHED_APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ReplicaContext context;
@@ -72,6 +73,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     @Override
     public void onApply(Iterator entries) {
+        long startNanos = System.nanoTime();
         while (entries.hasNext()) {
             if (!context.runOrFail(() -> applyEntry(entries))) {
                 entries.setErrorAndRollback(1, createStoppedStatus());
@@ -81,6 +83,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
         if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) {
             requestSnapshot();
+        }
+        if (stateMachine.prefersBatchedApply()) {
+            endpoint.sleepWhileFollower(startNanos + BATCHED_APPLY_INTERVAL_NANOS - System.nanoTime());
         }
     }
 

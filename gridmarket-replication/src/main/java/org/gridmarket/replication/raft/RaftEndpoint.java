@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
@@ -65,6 +66,7 @@ public final class RaftEndpoint {
     /** The term of a candidate that this replica refused, until it hears from a leader or grants a vote. Otherwise 0. */
     private volatile long refusedTerm;
 
+    private volatile @Nullable Thread sleepingThread;
     private volatile long leaderCommitIndex;
     private volatile CompletableFuture<?> snapshotInstall = CompletableFuture.completedFuture(null);
 
@@ -123,6 +125,7 @@ public final class RaftEndpoint {
     }
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
+        LockSupport.unpark(sleepingThread);
         Runnable transmission = () -> transmitRequest(peerId, request, timeout, callback);
         if (!(request instanceof AppendEntriesRequest append)) {
             deferral.sendDeferred();
@@ -134,6 +137,15 @@ public final class RaftEndpoint {
         } else {
             deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), transmission);
         }
+    }
+
+    /** Sleeps unless this replica leads. It wakes early when the replica sends a request, as a candidate or a leader does. */
+    public void sleepWhileFollower(long durationNanos) {
+        sleepingThread = Thread.currentThread();
+        if (!node.isLeader(false)) {
+            LockSupport.parkNanos(durationNanos);
+        }
+        sleepingThread = null;
     }
 
     /** Sends the entries that wait for a follower's next heartbeat. */

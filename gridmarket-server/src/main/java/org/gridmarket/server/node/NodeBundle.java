@@ -58,8 +58,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:+AlwaysPreTouch",
             // Maps Java's priorities to nice values, so that followers, snapshots and the compiler yield to leaders.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority1_To_OSPriority=10",
-            "-XX:CompilerThreadPriority=8");
+            "-XX:JavaPriority1_To_OSPriority=15",
+            "-XX:CompilerThreadPriority=6");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(SerializationFeature.INDENT_OUTPUT)

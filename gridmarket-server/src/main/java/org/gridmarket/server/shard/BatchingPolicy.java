@@ -7,7 +7,7 @@ import org.gridmarket.core.market.MarketShard;
  * Chooses how often a leader proposes an entry and how many commands the entry holds. It is not thread-safe.
  *
  * <p>An entry costs messages and fsyncs whatever its size, so the interval between entries grows with the input rate,
- * and with the time that entries take to commit and apply, which rises when any of the replicas is short of CPU.
+ * with the node's CPU utilization, and with the time that entries take to commit, which rises when a follower is slow.
  * A tick waits behind the entries in flight, so their commands are limited by the measured time to apply them.
  */
 final class BatchingPolicy {
@@ -26,7 +26,11 @@ final class BatchingPolicy {
     private static final double COST_DECAY = 0.8;
     private static final double LATENCY_DECAY = 0.95;
     private static final int INTERVAL_TO_LATENCY_RATIO = 2;
+    // Between these utilizations the interval grows to its maximum. They exclude the kernel's network and disk threads.
+    private static final double LOW_CPU_UTILIZATION = 0.5;
+    private static final double HIGH_CPU_UTILIZATION = 0.75;
 
+    private double cpuUtilization;
     private double meanLatencyNanos;
     private double recentInputCount;
     private long lastInputNanos;
@@ -55,6 +59,10 @@ final class BatchingPolicy {
                 meanLatencyNanos * LATENCY_DECAY + Math.min(latencyNanos, MAX_INTERVAL_NANOS) * (1 - LATENCY_DECAY);
     }
 
+    void recordCpuUtilization(double utilization) {
+        cpuUtilization = utilization;
+    }
+
     /** Records the time that a tick took. One slow tick, as in a garbage collection, does not delay the next. */
     void recordTickCost(long applyNanos) {
         sustainedTickCostNanos = Math.min(lastTickCostNanos, applyNanos);
@@ -69,10 +77,16 @@ final class BatchingPolicy {
     /** Returns the nominal time between two entries that are not full. */
     long getIntervalNanos() {
         double inputsPerSecond = recentInputCount / RATE_WINDOW_SECONDS;
-        long loadedNanos = Math.max(
-                MIN_LOADED_INTERVAL_NANOS,
-                Math.min(MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * (long) meanLatencyNanos));
-        return (long) (loadedNanos * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
+        return (long)
+                (getLoadedIntervalNanos() * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
+    }
+
+    private long getLoadedIntervalNanos() {
+        double cpuPressure = (cpuUtilization - LOW_CPU_UTILIZATION) / (HIGH_CPU_UTILIZATION - LOW_CPU_UTILIZATION);
+        double intervalNanos = Math.max(
+                INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos,
+                MIN_LOADED_INTERVAL_NANOS + cpuPressure * (MAX_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS));
+        return Math.max(MIN_LOADED_INTERVAL_NANOS, Math.min(MAX_INTERVAL_NANOS, (long) intervalNanos));
     }
 
     /** Returns how far an entry may be early or late, in order to leave just as a client's batch arrives. */

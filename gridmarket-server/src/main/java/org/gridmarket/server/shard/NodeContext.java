@@ -14,6 +14,7 @@ record NodeContext(
         MarketClock clock,
         ClockExchange clockExchange,
         TimeSource time,
+        CpuMeter cpu,
         ScheduledExecutorService scheduler,
         ShardObserver observer,
         int rulesVersion) {}

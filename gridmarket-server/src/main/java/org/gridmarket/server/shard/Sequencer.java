@@ -68,6 +68,11 @@ final class Sequencer {
             return MarketShard.RULES_VERSION;
         }
 
+        /** Returns the node's recent share of its cores, from 0 to 1. */
+        default double getCpuUtilization() {
+            return 0;
+        }
+
         /** Appends the entry. The proposal is later either completed or failed. */
         void append(Proposal proposal);
     }
@@ -129,6 +134,7 @@ final class Sequencer {
                 - outcome.commandNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
+            policy.recordCpuUtilization(environment.getCpuUtilization());
         }
         if (proposal.commandCount > 0) {
             policy.recordCost(proposal.commandCount, outcome.commandNanos());

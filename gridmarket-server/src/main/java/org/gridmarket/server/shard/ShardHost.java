@@ -80,12 +80,14 @@ public final class ShardHost implements AutoCloseable {
                 clock,
                 clockExchange,
                 time,
+                new CpuMeter(),
                 scheduler,
                 observer,
                 rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
+        schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, node.cpu()::takeSample);
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
     }
 

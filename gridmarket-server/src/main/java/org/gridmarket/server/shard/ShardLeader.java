@@ -147,6 +147,11 @@ public final class ShardLeader {
         }
 
         @Override
+        public double getCpuUtilization() {
+            return node.cpu().getUtilization();
+        }
+
+        @Override
         public OptionalLong findMarketMillis() {
             if (replica.isPaused()) {
                 return OptionalLong.empty();

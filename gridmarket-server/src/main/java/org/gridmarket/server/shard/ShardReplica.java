@@ -31,8 +31,10 @@ public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SLOW_ENTRY_MILLIS = 500;
 
-    /** More than a snapshot delays a busy follower, and about half a second of its CPU time; see journal/order-path.md. */
-    private static final long MAX_BACKGROUND_LAG_ENTRIES = 100;
+    /** About 15 s of entries under load, so that a leader keeps its priority through a herd; see journal/order-path.md. */
+    private static final long MAX_BACKGROUND_LAG_ENTRIES = 500;
+
+    private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
 
     private final int shardId;
     private final ShardDirectory directory;
@@ -259,6 +261,11 @@ public final class ShardReplica {
                 skippedInputs.save(directory.getSkippedInputsFile());
                 throw exception;
             }
+        }
+
+        @Override
+        public boolean prefersBatchedApply() {
+            return node.cpu().getUtilization() > BATCHED_APPLY_CPU_UTILIZATION;
         }
 
         @Override

@@ -79,6 +79,14 @@ class SequencerTest {
     }
 
     @Test
+    void proposesFewerEntriesWhileTheNodeIsShortOfCpu() {
+        log.cpuUtilization = 0.9;
+        runLoad(10_000, 4);
+
+        assertThat(log.entryCount).isBetween(250, 400);
+    }
+
+    @Test
     void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
         for (int second = 0; second < 10; second++) {
             runLoad(1000, 500);
@@ -172,6 +180,12 @@ class SequencerTest {
         private int entryCount;
         private long tickCostMillis;
         private long commitMillis = COMMIT_MILLIS;
+        private double cpuUtilization;
+
+        @Override
+        public double getCpuUtilization() {
+            return cpuUtilization;
+        }
 
         @Override
         public OptionalLong findMarketMillis() {
