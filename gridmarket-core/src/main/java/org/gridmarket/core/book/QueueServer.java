@@ -10,6 +10,9 @@ import org.gridmarket.core.time.Horizon;
 
 /** One pass over what waits at a feeder: first the pending releases, then the queued orders by rank. */
 final class QueueServer {
+    /** After this many orders in a row that can no longer book, filtering the rest is cheaper than sorting it. */
+    private static final int MAX_SKIPPED_COUNT = 24;
+
     private final Book book;
     private final OrderTable orders;
     private final Trader trader;
@@ -79,6 +82,7 @@ final class QueueServer {
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
         book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);
+        int skippedCount = 0;
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
             if (canBook.test(order)) {
@@ -86,6 +90,9 @@ final class QueueServer {
                 matcher.fillAheadOfOthers(order);
                 book.workspace.queueBudget.consumeFill();
                 trader.commitAndEmitChanges(order, EventType.FILLED);
+                skippedCount = 0;
+            } else if (++skippedCount == MAX_SKIPPED_COUNT) {
+                candidates.retainUnsorted(canBook);
             }
         }
         if (!isAnyOpen(openRows) || !book.horizon.hasReachedGate(Horizon.toSlot(openRows[0]))) {

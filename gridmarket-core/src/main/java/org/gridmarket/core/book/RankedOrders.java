@@ -25,6 +25,20 @@ final class RankedOrders {
         LongHeaps.makeHeap(keys.elements(), heapSize, null);
     }
 
+    /** Drops the orders that {@link #get} has not reached and that fail {@code filter}. */
+    void retainUnsorted(IntPredicate filter) {
+        long[] heap = keys.elements();
+        int keptCount = 0;
+        for (int index = 0; index < heapSize; index++) {
+            if (filter.test((int) heap[index])) {
+                heap[keptCount++] = heap[index];
+            }
+        }
+        keys.removeElements(keptCount, heapSize);
+        heapSize = keptCount;
+        LongHeaps.makeHeap(heap, heapSize, null);
+    }
+
     /** Keeps the orders that pass {@code filter}, and sorts them by earliest start and then by rank. */
     void retainByStart(OrderTable orders, IntPredicate filter) {
         keys.removeIf((long key) -> !filter.test((int) key));

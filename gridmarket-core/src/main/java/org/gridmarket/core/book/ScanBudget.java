@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -8,31 +9,44 @@ import org.gridmarket.core.state.Codec;
  */
 final class ScanBudget {
     /** Ranking an order, or finding its power in a slot, reads the other orders of its home. */
-    static final int RANKING_COST = 3;
+    static final int RANKING_COST = 1;
 
     static final int PUBLISHED_ROW_COST = 20;
 
     private static final int FILL_COST = 10;
-    private static final int UNITS_PER_MARKET_AND_SECOND = 200;
+    private static final int MAX_BACKOFF_MILLIS = 8000;
 
     /** A small shard gets the budget of this many markets. */
     private static final int MIN_MARKET_COUNT = 500;
 
-    private static final int ROUTINE_PERCENT = 15;
+    private static final int ROUTINE_PERCENT = 6;
 
+    private final int unitsPerMarketAndSecond;
     private long remainingUnits;
     private long remainingRoutineUnits;
     private Urgency runningUrgency = Urgency.NONE;
 
+    /** The extra wait between two scans of a feeder. It grows while the budget runs out, so that feeders take turns. */
+    private long backoffMillis;
+
+    ScanBudget(int unitsPerMarketAndSecond) {
+        this.unitsPerMarketAndSecond = unitsPerMarketAndSecond;
+    }
+
     void renew(int marketCount, long elapsedMillis) {
-        long units = elapsedMillis * Math.max(marketCount, MIN_MARKET_COUNT) / 1000 * UNITS_PER_MARKET_AND_SECOND;
+        backoffMillis = IntegerMath.clamp(
+                backoffMillis + (remainingUnits < 0 ? elapsedMillis / 2 : -2 * elapsedMillis), 0, MAX_BACKOFF_MILLIS);
+        long units = elapsedMillis * Math.max(marketCount, MIN_MARKET_COUNT) / 1000 * unitsPerMarketAndSecond;
         remainingUnits = Math.min(0, remainingUnits) + units;
         remainingRoutineUnits = Math.min(0, remainingRoutineUnits) + units / 100 * ROUTINE_PERCENT;
     }
 
-    boolean allows(Urgency urgency) {
+    /** Returns whether a scan may start {@code waitedMillis} after its feeder could first have been scanned again. */
+    boolean allows(Urgency urgency, long waitedMillis) {
         return urgency == Urgency.IMMEDIATE
-                || (remainingUnits > 0 && (urgency == Urgency.PROMPT || remainingRoutineUnits > 0));
+                || (remainingUnits > 0
+                        && waitedMillis >= backoffMillis
+                        && (urgency == Urgency.PROMPT || remainingRoutineUnits > 0));
     }
 
     void startScan(Urgency urgency) {
@@ -52,6 +66,7 @@ final class ScanBudget {
     }
 
     void transfer(Codec codec) {
+        backoffMillis = codec.transfer(backoffMillis);
         remainingUnits = codec.transfer(remainingUnits);
         remainingRoutineUnits = codec.transfer(remainingRoutineUnits);
     }

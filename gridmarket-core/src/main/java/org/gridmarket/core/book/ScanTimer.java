@@ -42,7 +42,7 @@ final class ScanTimer {
     }
 
     boolean canStart() {
-        return getDueMillis() <= clock.getSteadyMillis() && budget.allows(urgency);
+        return isRequested() && budget.allows(urgency, clock.getSteadyMillis() - notBeforeMillis);
     }
 
     /** Counts the requested scan as run. */

@@ -8,6 +8,10 @@ import org.gridmarket.core.time.ShardClock;
 
 /** What all feeders of a shard share: the scan budgets, and scratch space that stays in cache and outlives no input. */
 public final class Workspace {
+    // Lower budgets leave freed headroom idle in a herd; see journal/queue-scans.md.
+    private static final int CURVE_UNITS_PER_MARKET_AND_SECOND = 200;
+    private static final int QUEUE_UNITS_PER_MARKET_AND_SECOND = 320;
+
     final BookOutput output;
     final EventBuffer event;
 
@@ -23,8 +27,8 @@ public final class Workspace {
 
     final Curve curve = new Curve();
     final RankedOrders rankedOrders = new RankedOrders();
-    final ScanBudget curveBudget = new ScanBudget();
-    final ScanBudget queueBudget = new ScanBudget();
+    final ScanBudget curveBudget = new ScanBudget(CURVE_UNITS_PER_MARKET_AND_SECOND);
+    final ScanBudget queueBudget = new ScanBudget(QUEUE_UNITS_PER_MARKET_AND_SECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
