@@ -29,6 +29,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                         "--disable-gpu",
                         "--disable-dev-shm-usage",
                         "--disable-quic",
+                        "--disable-background-networking",
                         "--disable-component-update");
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
@@ -53,6 +54,15 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
     void clickElement(String selector) {
         retryUntilPassing(() -> driver.findElement(By.cssSelector(selector)).click());
+    }
+
+    /** Follows a link in a ranked list, whose rows can change between the search for the element and the click. */
+    void followLink(String listSelector, String href) {
+        retryUntilPassing(() -> {
+            driver.findElement(By.cssSelector(listSelector + " a[href='" + href + "']"))
+                    .click();
+            assertThat(driver.getCurrentUrl()).endsWith(href);
+        });
     }
 
     void enterText(String selector, CharSequence... keys) {

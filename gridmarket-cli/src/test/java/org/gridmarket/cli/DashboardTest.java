@@ -128,7 +128,7 @@ class DashboardTest {
         setBaseLoad(-50_000);
         try {
             openAsOperator();
-            browser.clickElement("#congestion a[href='#market=south-1']");
+            browser.followLink("#congestion", "#market=south-1");
             browser.waitForText("#market", "south-1 Feeder", "Export by slot");
             browser.clickElement("#market a[href*='direction=import']");
             browser.waitForText("#market", "Import by slot");
@@ -140,7 +140,7 @@ class DashboardTest {
     @Test
     void openMarketSwitchesToExportChartWhenExportStarts() {
         openAsOperator();
-        browser.clickElement("#congestion a[href='#market=south-1']");
+        browser.followLink("#congestion", "#market=south-1");
         browser.waitForText("#market", "south-1 Feeder", "Import by slot");
         setBaseLoad(-50_000);
         try {
@@ -225,7 +225,7 @@ class DashboardTest {
 
             browser.clickElement("button[value=node-failure]");
             browser.waitForText("#cluster", "node-1 down", "5 of 6 nodes");
-            browser.clickElement("button[value=node-failure]");
+            browser.clickElement("button[value=node-failure]:enabled");
             browser.waitForText("#demo-status", "has not recovered");
         } finally {
             cluster.startNode("node-1");
@@ -241,7 +241,7 @@ class DashboardTest {
             openAsOperator();
             browser.waitForText("#alerts", "Markets without data: 2");
             browser.waitForText("#cluster", "Degraded: 4 of 6 nodes");
-            browser.clickElement("#congestion a[href='#market=north']");
+            browser.followLink("#congestion", "#market=north");
             browser.waitForText("#tree", "north-1 Feeder no data");
             browser.clickElement("#set-limit[data-market-id=north]");
             browser.enterText("#limit-export", "1", Keys.ENTER);

@@ -63,7 +63,8 @@ class MaintenanceTest {
             Path data = directory.resolve("nodes/node-1/data");
             awaitCondition()
                     .untilAsserted(() -> assertThat(data.resolve("shards")).isEmptyDirectory());
-            assertThat(data.resolve("control/log")).doesNotExist();
+            awaitCondition()
+                    .untilAsserted(() -> assertThat(data.resolve("control/log")).doesNotExist());
             cluster.awaitHealthy();
 
             ClusterDirectory files = new ClusterDirectory(directory);
