@@ -33,6 +33,10 @@ NORMAL_P99_MILLIS = 100
 NORMAL_SECONDS = 5
 MAX_QUOTE_AGE_MILLIS = 1000
 MAX_NODE_MEMORY_MIB = 4096
+# A node touches its 2 GiB heap at the start, so its resident memory would hide growth below that.
+MAX_RETAINED_HEAP_MIB = 512
+# A shard queues commands for 1 s, so a herd with this latency was beyond capacity.
+OVERLOAD_P99_MILLIS = 2000
 
 SUBSTATION_ID = "s1"
 PEAK_HOUR = 18
@@ -41,6 +45,7 @@ TIMEOUT_SECONDS = 120
 # The fleet sends a row late during a failover, so a cancel can take effect this long after its time.
 MAX_FLEET_LAG = timedelta(hours=1)
 MAX_SERVED_DIFFERENCE_POINTS = 1
+MAX_FAIRNESS_DIFFERENCE_POINTS = 2
 # A home's prior is its level's mean share of 2,000 Wh, in whole Wh.
 PRIOR_ROUNDING_PPM = 500
 
@@ -66,12 +71,25 @@ def read_peak_memory_mib(pid: int) -> int:
     return int(match[1]) // 1024 if match else 0
 
 
+def read_retained_heap_mib(data_directory: Path) -> int:
+    """Returns the largest heap that any node had left after a garbage collection."""
+    logs = "".join(path.read_text() for path in data_directory.glob("nodes/*/node.log"))
+    return max(map(int, re.findall(r"Pause .*M->(\d+)M", logs)))
+
+
+def count_recovery_seconds(p99_millis: list[float]) -> int:
+    """Returns the start of the first NORMAL_SECONDS normal seconds after which no two consecutive seconds are slow."""
+    pattern = "".join("N" if millis <= NORMAL_P99_MILLIS else "S" for millis in p99_millis)
+    start_second = pattern.find("N" * NORMAL_SECONDS, max(0, pattern.rfind("SS")))
+    return start_second if start_second >= 0 else len(pattern)
+
+
 def pin_process(pid: int, core: int) -> None:
     subprocess.run(["taskset", "-apc", str(core), str(pid)], check=True, capture_output=True)
 
 
 def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, failures: list[str]) -> Row:
-    """Runs a tenfold herd. One client's window fills 3 s of a shard's queue only if the nodes share one core."""
+    """Runs a tenfold herd on three nodes."""
     data_directory = options.work_directory / f"rate-{rate}-cores-{1 if shares_core else NODE_COUNT}"
     result_file = data_directory.with_suffix(".json")
     arguments = [
@@ -82,6 +100,7 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
         f"--herd-start-seconds={HERD_START_SECOND}",
         f"--herd-seconds={HERD_END_SECOND - HERD_START_SECOND}",
         "--duration-seconds=50",
+        "--node-java-option=-Xlog:gc",
         f"--data-directory={data_directory}",
         f"--output={result_file}",
     ]
@@ -103,16 +122,15 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
     p99_millis = {entry["second"]: entry["p99Millis"] for entry in result["timeSeries"]}
     herd_p99_millis = max(p99_millis[second] for second in range(HERD_START_SECOND, HERD_END_SECOND))
     later_millis = [millis for second, millis in sorted(p99_millis.items()) if second >= HERD_END_SECOND]
-    recovery_seconds = next(
-        second
-        for second in count()
-        if max(later_millis[second : second + NORMAL_SECONDS], default=0) <= NORMAL_P99_MILLIS
-    )
+    recovery_seconds = count_recovery_seconds(later_millis)
+    heap_mib = read_retained_heap_mib(data_directory)
+    is_overloaded = shares_core or herd_p99_millis > OVERLOAD_P99_MILLIS
     checks = {
         f"latency was normal after {recovery_seconds} s": recovery_seconds <= MAX_RECOVERY_SECONDS,
         f"a node used {memory_mib} MiB": 0 < memory_mib <= MAX_NODE_MEMORY_MIB,
+        f"a node retained {heap_mib} MiB of heap": heap_mib <= MAX_RETAINED_HEAP_MIB,
         f"a quote was {result['maxQuoteAgeMillis']} ms old": result["maxQuoteAgeMillis"] < MAX_QUOTE_AGE_MILLIS,
-        "no attempt got retry-after": result["overloadRefusals"] > 0 or not shares_core,
+        "no attempt got retry-after": result["overloadRefusals"] > 0 or not is_overloaded,
     }
     failures += [f"rate {rate}: {message}" for message, passed in checks.items() if not passed]
     return {
@@ -120,12 +138,14 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
         "Commands/s": f"{rate:,} to {10 * rate:,}",
         "Most decisions in 1 s": f"{max(entry['decisionsReceived'] for entry in result['timeSeries']):,}",
         "Retry-after": f"{result['overloadRefusals']:,}",
+        "Worst p99 before, ms": f"{max(p99_millis[second] for second in range(HERD_START_SECOND)):,.0f}",
         "Worst p99 in the herd, ms": f"{herd_p99_millis:,.0f}",
         "Normal after, s": str(recovery_seconds),
         "Worst p99 after that, ms": f"{max(later_millis[recovery_seconds:], default=0):,.0f}",
         "Oldest quote at a client, ms": str(result["maxQuoteAgeMillis"]),
         "Oldest executed quote, ms": str(result["maxExecutedQuoteAgeMillis"]),
         "Peak node memory, MiB": str(memory_mib),
+        "Retained heap, MiB": str(heap_mib),
     }
 
 
@@ -253,6 +273,8 @@ def measure_failover(cluster: Cluster, node_id: str, sampler: HomeSampler, failu
         "Identical": str(sum(new[0] == old[0] for new, old in zip(actual, expected, strict=True))),
         "Changed beyond the prior": str(changed_count),
     }
+    if len({home for home, _ in expected}) <= len(LEVELS):
+        failures.append(f"the sampled homes have no history of their own to compare: {row}")
     if changed_count:
         failures.append(f"the fairness history differs after a failover: {row}")
     return row
@@ -292,10 +314,15 @@ def kill_leaders(options: argparse.Namespace, sampler: HomeSampler, failures: li
     for day in range(1, options.days):
         remaining = first_peak + timedelta(days=day) - cluster.get_market_time()
         time.sleep(remaining.total_seconds() / options.clock_speed)
+        earlier_kill_count = len(rows)
         for _ in cluster.nodes:
             if PEAK_HOUR <= cluster.get_market_time().hour < PEAK_END_HOUR:
                 rows.append(measure_failover(cluster, next(node_ids), sampler, failures))
                 print(rows[-1], file=sys.stderr)
+        if len(rows) == earlier_kill_count:
+            failures.append(f"no leader was killed on evening {day + 1}")
+    if len(rows) < len(cluster.nodes):
+        failures.append(f"only {len(rows)} of the {len(cluster.nodes)} leaders were killed")
     print_table("Failovers", rows)
 
 
@@ -327,6 +354,10 @@ def run_hot_spot(options: argparse.Namespace, failures: list[str]) -> None:
         served = " / ".join(f"{percent:.1f}" for percent in served_percents[-1])
         rows.append({"Run": name, "Served, %": served} | measure_fairness(run, SUBSTATION_ID))
     print_table("Fairness", rows)
+    for column in list(rows[0])[1:]:
+        figures = zip(*(map(float, row[column].split(" / ")) for row in rows), strict=True)
+        if any(abs(actual - expected) > MAX_FAIRNESS_DIFFERENCE_POINTS for expected, actual in figures):
+            failures.append(f"'{column}' was {rows[1][column]} with kills and {rows[0][column]} without")
     for level, expected, actual in zip(LEVELS, *served_percents, strict=True):
         if abs(actual - expected) > MAX_SERVED_DIFFERENCE_POINTS:
             failures.append(f"{level} homes were served {actual:.1f}% with kills and {expected:.1f}% without")
@@ -337,7 +368,7 @@ def parse_options() -> argparse.Namespace:
     scenarios = parser.add_subparsers(required=True)
     herding = scenarios.add_parser("herding")
     herding.set_defaults(run_scenario=run_herding)
-    herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000], help="commands/s before the herd")
+    herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000, 24_000], help="the base commands/s")
     herding.add_argument("--one-core-rate", type=int, default=2500, help="the same, for nodes that share one core")
     herding.add_argument("--first-core", type=int, default=0, help="passed to bench")
     hot_spot = scenarios.add_parser("hot-spot")

@@ -30,7 +30,9 @@ final class ResponseComposer {
     private static final int RESPONSE_BUDGET_BYTES = 512 << 10;
 
     private static final int MIN_RETRY_AFTER_MILLIS = 250;
-    private static final int MAX_RETRY_AFTER_MILLIS = 1250;
+    /** With the client's jitter, it resumes before the second of commands that it has queued is decided. */
+    private static final int MAX_RETRY_AFTER_MILLIS = 650;
+
     private static final int BYTES_PER_QUOTED_MARKET = 3000;
     private static final int BYTES_PER_FEEDER_ID = 128;
 

@@ -19,7 +19,7 @@ final class CommandQueue {
     /** About 200,000 ordinary commands. Clients inside their share may fill the queue to twice this size. */
     static final long CAPACITY_BYTES = 10L << 20;
 
-    static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
     /** A malformed command can be 2 bytes long, but its answer is not. */
