@@ -82,6 +82,13 @@ BUGS = {
         "--nodes 3 --kinds clock_jump --clock-speed 1",
         ("CLOCK",),
     ),
+    "events-expire-early": PlantedBug(
+        "replication.storage.RetentionPolicy",
+        r"retention\.toMillis\(\)",
+        r"\g<0> / 10",
+        "--nodes 3 --kinds close_connections --retention-seconds 60",
+        ("RETENTION",),
+    ),
     "one-unit-money-error": PlantedBug(
         "core.settlement.Ledger",
         r"PAID_TO_SUPPLY, amount\)",

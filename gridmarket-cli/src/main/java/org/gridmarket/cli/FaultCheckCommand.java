@@ -69,6 +69,12 @@ final class FaultCheckCommand implements Callable<Integer> {
             description = "By default all of: ${COMPLETION-CANDIDATES}.")
     private @Nullable List<Fault> kinds;
 
+    @Option(
+            names = "--failover-limit-millis",
+            paramLabel = "MS",
+            description = "The longest wait that passes after kill_leader, unless markets move.")
+    private int failoverLimitMillis = 2000;
+
     @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")
     private int nodeCount = 7;
 
@@ -137,7 +143,8 @@ final class FaultCheckCommand implements Callable<Integer> {
                                 ? ClockDefinition.UTC
                                 : new ClockDefinition(true, CLOCK_START.toEpochMilli(), clockSpeed));
         List<Fault> selectedKinds = selectKinds();
-        return createCheck(output).checkLocalCluster(options, selectedKinds, faultCount);
+        return createCheck(output)
+                .checkLocalCluster(options, selectedKinds, faultCount, Duration.ofMillis(failoverLimitMillis));
     }
 
     private FaultCheck createCheck(Consumer<String> output) throws IOException {

@@ -76,7 +76,8 @@ public final class FaultCheck {
     }
 
     /** Starts a local cluster, injects the faults, and then checks its logs too. */
-    public Findings checkLocalCluster(LocalClusterOptions options, List<Fault> kinds, int faultCount)
+    public Findings checkLocalCluster(
+            LocalClusterOptions options, List<Fault> kinds, int faultCount, Duration failoverLimit)
             throws IOException, InterruptedException {
         CheckScenario scenario = new CheckScenario(
                 options.clock().simulated() ? options.clock().startMillis() : System.currentTimeMillis());
@@ -98,6 +99,13 @@ public final class FaultCheck {
         FaultTable.formatLines(results).forEach(output);
         if (findings.isClean()) {
             LogCheck.checkLogs(options.directory(), outputDirectory, workloadOptions.retention() != null, findings);
+        }
+        // A moving market also waits for the faults of other cells.
+        if (!workloadOptions.movesMarkets()) {
+            results.stream()
+                    .filter(result -> result.fault() == Fault.KILL_LEADER)
+                    .forEach(result -> findings.checkThat(
+                            Promise.FAILOVER, result.maxLatency().compareTo(failoverLimit) <= 0, result::toString));
         }
         return findings;
     }
