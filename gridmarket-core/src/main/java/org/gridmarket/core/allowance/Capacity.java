@@ -27,6 +27,9 @@ public final class Capacity {
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
 
+    /** How long a market keeps a reservation that it cannot use. An ordinary curtailment ends sooner. */
+    private static final int RESERVATION_TIMEOUT_MILLIS = 5000;
+
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
@@ -49,15 +52,18 @@ public final class Capacity {
 
     private Forecast childrenForecast = Forecast.EMPTY;
 
-    // The parts of those two that cannot become effective until this market confirms them.
-    private Forecast ownWidening = Forecast.EMPTY;
-    private Forecast childrenWidening = Forecast.EMPTY;
-
     private long requestedVersion;
     private long effectiveVersion;
     private long forecastVersion;
     private long ownForecastVersion;
     private long reservedForecastVersion;
+
+    /** The reservations of all earlier forecast versions have been used or returned. */
+    private long minUsableVersion;
+
+    /** The real time at which the unused reservation is returned. */
+    private long reservationExpiryMillis = Long.MAX_VALUE;
+
     private long excessSinceMillis = NO_EXCESS;
 
     /** Whether a capacity has fallen since everything last fitted. */
@@ -81,8 +87,12 @@ public final class Capacity {
      * to confirm. Otherwise a change could remove the headroom that its own curtailments need.
      */
     public int getRetainedWatts(int row) {
-        long watts =
-                confirmedLimits.getLong(row, 0) - getBaseWatts(row) + sumFlowWatts(row, ownWidening, childrenWidening);
+        long millis = horizon.getStartMillis(Horizon.toSlot(row));
+        Direction direction = Horizon.toDirection(row);
+        long watts = confirmedLimits.getLong(row, 0)
+                - getBaseWatts(row)
+                + ownForecast.getPendingWatts(millis, direction)
+                + childrenForecast.getPendingWatts(millis, direction);
         return row < confirmedRowCount ? (int) IntegerMath.clamp(watts, 0, CURTAILMENT_STEP_WATTS) : 0;
     }
 
@@ -97,13 +107,10 @@ public final class Capacity {
 
     /** Returns the subtree's base flow in the row's direction. */
     public long getBaseWatts(int row) {
-        return sumFlowWatts(row, ownForecast, childrenForecast);
-    }
 
-    private long sumFlowWatts(int row, Forecast first, Forecast second) {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
-        return first.getFlowWatts(millis, direction) + second.getFlowWatts(millis, direction);
+        return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
     }
 
     public long getMarginWatts() {
@@ -111,7 +118,9 @@ public final class Capacity {
     }
 
     public Forecast getSubtreeForecast() {
-        return ownForecast.plus(childrenForecast);
+        return ownForecast
+                .plus(childrenForecast)
+                .withUsedVersion(Math.max(reservedForecastVersion, minUsableVersion - 1));
     }
 
     public long getRequestedVersion() {
@@ -145,21 +154,13 @@ public final class Capacity {
     public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
         requestedForecast =
                 requestedForecast.withLoads(loads, horizon.getClock().getMarketMillis());
-        Forecast oldForecast = ownForecast;
-        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast);
-        ownWidening = trading ? ownWidening.plus(ownForecast.computeWideningSince(oldForecast)) : Forecast.EMPTY;
+        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : Forecast.createFirst(requestedForecast);
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }
 
     public void setChildrenForecast(Forecast forecast) {
         childrenForecast = forecast;
-    }
-
-    /** Sets the part of the children's forecast that this market has not reserved for them. */
-    public void setChildrenWidening(Forecast widening) {
-        childrenWidening = widening;
-        updateRetaining();
     }
 
     /** Returns the forecast version that covers a child's new forecast. */
@@ -229,7 +230,7 @@ public final class Capacity {
     }
 
     /**
-     * Makes pending changes effective where it can, and returns whether it did. The caller must then {@link #recompute}.
+     * Confirms pending changes where it can, and returns whether the capacity or the subtree's forecast needs an update.
      *
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
      * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
@@ -237,26 +238,42 @@ public final class Capacity {
     public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion, boolean hasExcessBelow) {
         boolean exceeded = computeExcessWatts(exposure) > 0;
         checkDue &= exceeded;
-        if (exceeded) {
-            excessSinceMillis = Math.min(excessSinceMillis, horizon.getClock().getRealMillis());
-            return false;
+        long nowMillis = horizon.getClock().getRealMillis();
+        excessSinceMillis = exceeded ? Math.min(excessSinceMillis, nowMillis) : NO_EXCESS;
+        long usableVersion =
+                ancestorsReservedVersion >= minUsableVersion ? ancestorsReservedVersion : reservedForecastVersion;
+        boolean hasNewReservation = usableVersion != reservedForecastVersion;
+        if (exceeded || (retaining && hasExcessBelow)) {
+            return hasNewReservation && expireReservation(nowMillis);
         }
-        excessSinceMillis = NO_EXCESS;
-        boolean confirmsOwnChange =
-                effectiveVersion < requestedVersion && ancestorsReservedVersion >= ownForecastVersion;
-        boolean confirmsAny = confirmsOwnChange || ancestorsReservedVersion != reservedForecastVersion;
-        if (!confirmsAny || (retaining && hasExcessBelow)) {
-            return false;
-        }
-        reservedForecastVersion = ancestorsReservedVersion;
-        if (!confirmsOwnChange) {
-            return false;
+        reservedForecastVersion = usableVersion;
+        reservationExpiryMillis = Long.MAX_VALUE;
+        if (effectiveVersion == requestedVersion || usableVersion < ownForecastVersion) {
+            return hasNewReservation;
         }
         effectiveVersion = requestedVersion;
-        ownForecast = ownForecast.narrowTo(requestedForecast);
-        ownWidening = Forecast.EMPTY;
+        ownForecast = Forecast.createEffective(requestedForecast);
         confirmedRowCount = 0;
         return true;
+    }
+
+    /**
+     * Returns an unused reservation after its timeout, so that the ancestors can lend its capacity to the curtailment that
+     * delays it. The result tells whether it was returned.
+     */
+    private boolean expireReservation(long nowMillis) {
+        reservationExpiryMillis = Math.min(reservationExpiryMillis, nowMillis + RESERVATION_TIMEOUT_MILLIS);
+        if (nowMillis < reservationExpiryMillis) {
+            return false;
+        }
+        reservationExpiryMillis = Long.MAX_VALUE;
+        minUsableVersion = ++forecastVersion;
+        return true;
+    }
+
+    /** Returns whether any row has {@linkplain #getRetainedWatts retained capacity} above its capacity. */
+    public boolean isRetaining() {
+        return retaining;
     }
 
     public boolean hasExcess() {
@@ -287,8 +304,8 @@ public final class Capacity {
         requestedForecast = requestedForecast.transfer(codec);
         ownForecast = ownForecast.transfer(codec);
         childrenForecast = childrenForecast.transfer(codec);
-        ownWidening = ownWidening.transfer(codec);
-        childrenWidening = childrenWidening.transfer(codec);
+        minUsableVersion = codec.transfer(minUsableVersion);
+        reservationExpiryMillis = codec.transfer(reservationExpiryMillis);
         requestedVersion = codec.transfer(requestedVersion);
         effectiveVersion = codec.transfer(effectiveVersion);
         forecastVersion = codec.transfer(forecastVersion);

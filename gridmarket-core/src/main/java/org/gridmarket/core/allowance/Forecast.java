@@ -3,28 +3,31 @@ package org.gridmarket.core.allowance;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
-/**
- * The immutable base-load forecast of a node or a subtree. A pending forecast widens its range, which narrows again when
- * that forecast becomes effective.
- */
+/** The immutable base-load forecast of a node or a subtree. Its range spans the effective and the pending values. */
 public final class Forecast {
-    public static final Forecast EMPTY = new Forecast(LoadRange.EMPTY);
+    public static final Forecast EMPTY = createEffective(LoadRange.EMPTY);
 
     private final LoadRange range;
 
-    /**
-     * The total by which the range has narrowed. Like a total of releases it only grows, so a parent can tell a widening
-     * from a narrowing that arrives in the same summary.
-     */
-    private final LoadRange narrowing;
+    /** The part of the range that only pending forecasts cover. */
+    private final LoadRange pending;
 
-    Forecast(LoadRange range) {
-        this(range, LoadRange.EMPTY);
+    /** That part cannot become effective until the parent reserves a later forecast version than this one. */
+    private final long usedVersion;
+
+    private Forecast(LoadRange range, LoadRange pending, long usedVersion) {
+        this.range = range;
+        this.pending = pending;
+        this.usedVersion = usedVersion;
     }
 
-    private Forecast(LoadRange range, LoadRange narrowing) {
-        this.range = range;
-        this.narrowing = narrowing;
+    static Forecast createEffective(LoadRange range) {
+        return new Forecast(range, LoadRange.EMPTY, 0);
+    }
+
+    /** Returns the pending forecast of a node that has no older one to stay within. */
+    static Forecast createFirst(LoadRange range) {
+        return new Forecast(range, range.spanWith(LoadRange.EMPTY), 0);
     }
 
     /** Returns the highest base flow in {@code direction} at {@code millis}. */
@@ -32,14 +35,9 @@ public final class Forecast {
         return range.getFlowWatts(millis, direction);
     }
 
-    /** Returns the flow that pending forecasts have added since {@code older}, whatever has become effective meanwhile. */
-    public Forecast computeWideningSince(Forecast older) {
-        return new Forecast(range.plus(narrowing).minus(older.range.plus(older.narrowing)));
-    }
-
-    /** Returns this forecast with every negative flow raised to zero. */
-    public Forecast clampToPositive() {
-        return new Forecast(range.spanWith(LoadRange.EMPTY));
+    /** Returns the part of that flow that is pending. */
+    long getPendingWatts(long millis, Direction direction) {
+        return pending.getFlowWatts(millis, direction);
     }
 
     long getEndMillis() {
@@ -47,21 +45,26 @@ public final class Forecast {
     }
 
     public Forecast plus(Forecast other) {
-        return new Forecast(range.plus(other.range), narrowing.plus(other.narrowing));
+        return new Forecast(range.plus(other.range), pending.plus(other.pending), 0);
     }
 
-    /** Returns the forecast that also covers {@code pending}. */
-    Forecast widenTo(LoadRange pending) {
-        return new Forecast(range.spanWith(pending), narrowing);
+    /** Returns the forecast that also covers {@code requested}, as pending. */
+    Forecast widenTo(LoadRange requested) {
+        LoadRange widened = range.spanWith(requested);
+        return new Forecast(widened, pending.plus(widened.minus(range)), 0);
     }
 
-    /** Returns the forecast with only {@code effective}, which this one must cover. */
-    Forecast narrowTo(LoadRange effective) {
-        return new Forecast(effective, narrowing.plus(range.minus(effective)).trimToStartOf(effective));
+    Forecast withUsedVersion(long version) {
+        return new Forecast(range, pending, version);
     }
 
-    public Forecast transfer(Codec codec) {
-        Forecast result = new Forecast(range.transfer(codec), narrowing.transfer(codec));
+    /** Returns what a parent that has reserved {@code version} must assume, since the reservation may be in flight. */
+    public Forecast applyReservation(long version) {
+        return version > usedVersion ? createEffective(range) : this;
+    }
+
+    Forecast transfer(Codec codec) {
+        Forecast result = new Forecast(range.transfer(codec), pending.transfer(codec), codec.transfer(usedVersion));
         return codec.isReading() ? result : this;
     }
 }

@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
-import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
@@ -73,23 +72,7 @@ final class LoadRange {
     }
 
     LoadRange minus(LoadRange other) {
-        LoadRange difference = combine(other, Math::subtractExact, Math::subtractExact);
-        return difference.isZero() ? EMPTY : difference;
-    }
-
-    private boolean isZero() {
-        return Arrays.stream(lowWatts).allMatch(watts -> watts == 0) && Arrays.equals(lowWatts, highWatts);
-    }
-
-    /** Returns this range without the half hours before the first of {@code other}. */
-    LoadRange trimToStartOf(LoadRange other) {
-        int count = (int) IntegerMath.clamp(other.firstPeriod - firstPeriod, 0, lowWatts.length);
-        return count == 0
-                ? this
-                : new LoadRange(
-                        firstPeriod + count,
-                        Arrays.copyOfRange(lowWatts, count, lowWatts.length),
-                        Arrays.copyOfRange(highWatts, count, highWatts.length));
+        return combine(other, Math::subtractExact, Math::subtractExact);
     }
 
     /** Returns the range that covers both this one and {@code other}. */

@@ -18,9 +18,6 @@ final class Child {
 
     private long coveringVersion;
 
-    /** What the child's forecast has gained since this parent last reserved it. */
-    private Forecast widening = Forecast.EMPTY;
-
     private boolean grantsDeferred;
 
     Child(String id, Horizon horizon) {
@@ -111,40 +108,26 @@ final class Child {
         return getSummary(row, Summary.BAND_POINTS + band);
     }
 
-    /** Records that a summary has replaced {@code oldForecast}. */
-    void recordForecastChange(Forecast oldForecast) {
-        widening = widening.plus(link.getIncomingForecast().computeWideningSince(oldForecast));
+    Forecast getForecast() {
+        return link.getIncomingForecast()
+                .applyReservation(link.getOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION));
     }
 
-    /** Returns the part of the child's forecast that cannot become effective until this parent reserves it. */
-    Forecast getWidening() {
-        return widening.clampToPositive();
-    }
-
-    /**
-     * Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it.
-     *
-     * @return whether this call confirmed it
-     */
-    boolean trackForecast(Capacity capacity) {
+    /** Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it. */
+    void trackForecast(Capacity capacity) {
         long reportedVersion = link.getIncomingHeader(Summary.Header.FORECAST_VERSION);
         if (reportedVersion > forecastVersion) {
             forecastVersion = reportedVersion;
             coveringVersion = capacity.issueForecastVersion();
-        } else if (capacity.getReservedForecastVersion() >= coveringVersion
-                && link.getOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION) != forecastVersion) {
+        } else if (capacity.getReservedForecastVersion() >= coveringVersion) {
             link.setOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION, forecastVersion);
-            widening = Forecast.EMPTY;
-            return true;
         }
-        return false;
     }
 
     void transfer(Codec codec) {
         link.transfer(codec);
         forecastVersion = codec.transfer(forecastVersion);
         coveringVersion = codec.transfer(coveringVersion);
-        widening = widening.transfer(codec);
         grantsDeferred = codec.transfer(grantsDeferred);
     }
 }

@@ -120,14 +120,10 @@ public final class Clearing implements Allocator {
 
         Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
         RowChange change = new RowChange(child);
-        Forecast oldForecast = link.getIncomingForecast();
         link.receive(update, change::removeOldRow, change::addNewRow);
 
         headerChanged = true;
-        if (update.hasForecast()) {
-            child.recordForecastChange(oldForecast);
-            forecastChanged = true;
-        }
+        forecastChanged |= update.hasForecast();
     }
 
     /** Replaces a row of one child in the sums, and schedules the work that the difference needs. */
@@ -170,21 +166,19 @@ public final class Clearing implements Allocator {
         if (!forecastChanged) {
             return false;
         }
-        Forecast total = Forecast.EMPTY;
-        for (Child child : children) {
-            total = total.plus(child.getLink().getIncomingForecast());
-            child.trackForecast(boundary.getCapacity());
-        }
-        boundary.getCapacity().setChildrenForecast(total);
-        collectWidenings();
-        forecastChanged = false;
+        updateForecasts();
         return true;
     }
 
-    private void collectWidenings() {
-        boundary.getCapacity()
-                .setChildrenWidening(
-                        Arrays.stream(children).map(Child::getWidening).reduce(Forecast.EMPTY, Forecast::plus));
+    /** Passes the capacity's reservations to the children, and the sum of their forecasts to the capacity. */
+    public void updateForecasts() {
+        Forecast total = Forecast.EMPTY;
+        for (Child child : children) {
+            child.trackForecast(boundary.getCapacity());
+            total = total.plus(child.getForecast());
+        }
+        boundary.getCapacity().setChildrenForecast(total);
+        forecastChanged = false;
     }
 
     @Override
@@ -292,15 +286,10 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
-        boolean forecastConfirmed = false;
         for (Child child : children) {
-            forecastConfirmed |= child.trackForecast(boundary.getCapacity());
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
             }
-        }
-        if (forecastConfirmed) {
-            collectWidenings();
         }
         if (hasAllForecasts()) {
             schedule.runRequests(this::clearRow, this::grantRow);
@@ -311,6 +300,7 @@ public final class Clearing implements Allocator {
                 child.getLink().setOutgoingHeader(field, outlookFields[field]);
             }
             child.getLink().forwardPrices(boundary.getLink());
+            child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }
     }
@@ -367,7 +357,8 @@ public final class Clearing implements Allocator {
 
     private void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
+            // A loan of retained capacity is itself an excess. Loans that served only each other would never end.
+            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row) && hasExcessBelow());
         }
     }
 

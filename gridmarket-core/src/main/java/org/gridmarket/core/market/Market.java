@@ -264,12 +264,16 @@ final class Market {
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
         if (capacity.confirmChanges(allocator::getExposure, reservedVersion, hasExcessBelow)) {
+            if (allocator instanceof Clearing clearing) {
+                clearing.updateForecasts();
+            }
             applyForecastChange();
         }
         link.setOutgoingHeader(
                 Summary.Header.HAS_EXCESS, hasExcessBelow || capacity.hasExcess() || isRecovering() ? 1 : 0);
-        // Curtailment starts and stops with time alone, which no row's input shows.
-        for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
+        // No row's input shows when a curtailment is due, or when retained capacity may be lent to one.
+        boolean curtailing = hadExcess || (hasExcessBelow && capacity.isRetaining());
+        for (int row = 0; curtailing && row < horizon.getRowCount(); row++) {
             allocator.invalidate(row);
         }
     }

@@ -13,24 +13,23 @@ class ForecastTest {
     }
 
     @Test
-    void wideningIsMeasuredFromTheForecastThatBecameEffectiveMeanwhile() {
-        Forecast older = new Forecast(createRange(7000)).widenTo(createRange(2000));
-        Forecast newer = older.narrowTo(createRange(2000)).widenTo(createRange(6000));
+    void pendingPartIsMeasuredFromTheEffectiveForecast() {
+        Forecast forecast = Forecast.createEffective(createRange(2000))
+                .widenTo(createRange(6000))
+                .widenTo(createRange(1500));
 
-        Forecast widening = newer.computeWideningSince(older);
-
-        assertThat(newer.getFlowWatts(0, Direction.IMPORT)).isEqualTo(6000);
-        assertThat(widening.getFlowWatts(0, Direction.IMPORT)).isEqualTo(4000);
-        assertThat(widening.getFlowWatts(0, Direction.EXPORT)).isZero();
+        assertThat(forecast.getFlowWatts(0, Direction.IMPORT)).isEqualTo(6000);
+        assertThat(forecast.getPendingWatts(0, Direction.IMPORT)).isEqualTo(4000);
+        assertThat(forecast.getPendingWatts(0, Direction.EXPORT)).isEqualTo(500);
     }
 
     @Test
-    void firstForecastWidensOnlyItsOwnDirection() {
-        Forecast widening = new Forecast(createRange(-3000))
-                .computeWideningSince(Forecast.EMPTY)
-                .clampToPositive();
+    void reservationInFlightLeavesNothingPending() {
+        Forecast forecast = Forecast.createFirst(createRange(3000)).withUsedVersion(4);
 
-        assertThat(widening.getFlowWatts(0, Direction.IMPORT)).isZero();
-        assertThat(widening.getFlowWatts(0, Direction.EXPORT)).isEqualTo(3000);
+        assertThat(forecast.applyReservation(4).getPendingWatts(0, Direction.IMPORT))
+                .isEqualTo(3000);
+        assertThat(forecast.applyReservation(5).getPendingWatts(0, Direction.IMPORT))
+                .isZero();
     }
 }

@@ -32,6 +32,19 @@ class CurtailmentDeadlockTest {
     }
 
     @Test
+    void unusedReservationIsReturned() {
+        TestGrid grid = createBalancedTree(4);
+        grid.setLimits("gsp", 0, 0);
+        grid.runPriceRounds();
+        setBaseLoad(grid, "left", 36_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 1000, 0);
+
+        assertChangesBecomeEffective(grid);
+    }
+
+    @Test
     void parentsOwnChangeDoesNotReserveChildsForecast() {
         TestGrid grid = createBalancedTree(4);
         grid.setLimits("substation", 1000, 0);
