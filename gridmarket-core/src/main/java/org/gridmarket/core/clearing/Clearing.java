@@ -315,6 +315,11 @@ public final class Clearing implements Allocator {
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
                 || isCurtailmentUnfinished(row, curtailmentLimit);
+        if (!curtailing && schedule.needsGrants(row) && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
+            // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
+            grantRow(row);
+        }
+
         // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
         // first.
         long budget = deadlocks.hasWaitingCurtailment(row)

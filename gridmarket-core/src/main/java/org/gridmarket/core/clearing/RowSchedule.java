@@ -53,10 +53,15 @@ final class RowSchedule {
         }
     }
 
+    boolean needsGrants(int row) {
+        return rowsToGrant.get(row);
+    }
+
     /** Passes each row that needs clearing to {@code clearRow}, then each that needs grants to {@code grantRow}. */
     void runRequests(IntConsumer clearRow, IntConsumer grantRow) {
-        rowsToGrant.or(rowsToClear);
-        for (int row = rowsToGrant.nextSetBit(0); row >= 0; row = rowsToGrant.nextSetBit(row + 1)) {
+        BitSet rows = (BitSet) rowsToGrant.clone();
+        rows.or(rowsToClear);
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             if (rowsToClear.get(row)) {
                 clearRow.accept(row);
             }

@@ -22,31 +22,43 @@ final class DeviceIndex {
     private final Long2IntOpenHashMap locationsByHash = new Long2IntOpenHashMap();
     private final List<@Nullable Market> feeders = new ArrayList<>();
 
+    // The result of the last locateAll, which find tries first, in the same order.
+    private final long[] hashes = new long[CommandPrefetcher.WINDOW_SIZE];
+    private final int[] locations = new int[CommandPrefetcher.WINDOW_SIZE];
+    private int locatedCount;
+    private int nextLocatedIndex;
+
     DeviceIndex() {
         locationsByHash.defaultReturnValue(ABSENT);
     }
 
     /** Returns the location of {@code deviceId}, or {@link #ABSENT}. */
     int find(String deviceId) {
-        int location = locationsByHash.get(Hashing.hashText(deviceId));
-        return location != ABSENT && getFeeder(location).getDevices().hasId(getRow(location), deviceId)
-                ? location
-                : ABSENT;
+        int location = nextLocatedIndex < locatedCount ? locations[nextLocatedIndex++] : ABSENT;
+        if (holdsDevice(location, deviceId)) {
+            return location;
+        }
+        location = locationsByHash.get(Hashing.hashText(deviceId));
+        return holdsDevice(location, deviceId) ? location : ABSENT;
+    }
+
+    private boolean holdsDevice(int location, String deviceId) {
+        return location != ABSENT && getFeeder(location).getDevices().hasId(getRow(location), deviceId);
     }
 
     /** Adds the likely device of each command to {@code prefetcher}. The loops are short, so their cache misses overlap. */
     void locateAll(List<Command> commands, CommandPrefetcher prefetcher) {
-        long[] hashes = new long[commands.size()];
-        int[] locations = new int[hashes.length];
-        for (int index = 0; index < hashes.length; index++) {
+        locatedCount = commands.size();
+        nextLocatedIndex = 0;
+        for (int index = 0; index < locatedCount; index++) {
             hashes[index] = Hashing.hashText(commands.get(index).deviceId());
         }
-        for (int index = 0; index < hashes.length; index++) {
+        for (int index = 0; index < locatedCount; index++) {
             locations[index] = locationsByHash.get(hashes[index]);
         }
-        for (int location : locations) {
-            if (location != ABSENT) {
-                prefetcher.add(getFeeder(location), getRow(location));
+        for (int index = 0; index < locatedCount; index++) {
+            if (locations[index] != ABSENT) {
+                prefetcher.add(getFeeder(locations[index]), getRow(locations[index]));
             }
         }
     }
@@ -82,6 +94,7 @@ final class DeviceIndex {
     }
 
     void removeDevices(Market market, DeviceTable devices) {
+        locatedCount = 0;
         feeders.set(feeders.indexOf(market), null);
         for (int row = 0; row < devices.getDeviceCount(); row++) {
             locationsByHash.remove(Hashing.hashText(devices.getId(row)));
