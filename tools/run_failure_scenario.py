@@ -369,7 +369,7 @@ def parse_options() -> argparse.Namespace:
     herding = scenarios.add_parser("herding")
     herding.set_defaults(run_scenario=run_herding)
     herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000, 24_000], help="the base commands/s")
-    herding.add_argument("--one-core-rate", type=int, default=2500, help="the same, for nodes that share one core")
+    herding.add_argument("--one-core-rate", type=int, default=4500, help="the same, for nodes that share one core")
     herding.add_argument("--first-core", type=int, default=0, help="passed to bench")
     hot_spot = scenarios.add_parser("hot-spot")
     hot_spot.set_defaults(run_scenario=run_hot_spot)
