@@ -59,8 +59,9 @@ public final class Feeder implements Allocator {
         curveBuilder = new CurveBuilder(book, matcher);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
-        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, matcher, releaser, closer, curtailer));
-        book.collectHotObjects(objects);
+        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
+        matcher.collectHotObjects(objects);
+book.collectHotObjects(objects);
         hotObjects = objects.toArray();
     }
 

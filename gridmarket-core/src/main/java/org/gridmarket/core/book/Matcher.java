@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
@@ -234,4 +236,6 @@ final class Matcher {
     int computeSlotRank(int order, int slot) {
         return preferences.computeSlotRank(order, slot);
     }
+
+void collectHotObjects(List<Object> objects) { Collections.addAll(objects, this, preferences); }
 }

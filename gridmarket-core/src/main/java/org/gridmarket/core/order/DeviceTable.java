@@ -144,10 +144,11 @@ public final class DeviceTable {
     }
 
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, devices, deviceIds);
+        Collections.addAll(objects, this, devices);
+deviceIds.collectHotObjects(objects);
     }
 
     public int prefetch() {
-        return devices.prefetch();
+        return devices.prefetch() + deviceIds.prefetch();
     }
 }

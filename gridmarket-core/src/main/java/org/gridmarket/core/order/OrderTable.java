@@ -348,7 +348,7 @@ public final class OrderTable {
     }
 
     public int prefetchIdAndSchedule(int order) {
-        return ids.prefetchRow(order) + schedules.prefetchRow(order);
+        return ids.prefetchRow(order) + schedules.prefetchRow(order, Schedule.TYPICAL_LENGTH);
     }
 
     public int prefetchAll() {

@@ -11,7 +11,7 @@ import java.util.Arrays;
 public final class ArrayColumn {
     public static final int MAX_LENGTH = 0x7FFF;
 
-    private static final int PREFETCH_LENGTH = 12;
+    
 
     private final Table table;
     private final int column;
@@ -81,11 +81,9 @@ public final class ArrayColumn {
         return arena.length;
     }
 
-    /** Loads the value's first cache line and the next, without waiting for its length. */
-    public int prefetchRow(int row) {
-        int address = table.get(row, column);
-        return arena[address] + arena[Math.min(address + PREFETCH_LENGTH, arena.length - 1)];
-    }
+/** Loads the value's first {@code length} elements, at most 32, without waiting for its real length. */
+public int prefetchRow(int row, int length) { int address = table.get(row, column); int lastAddress = Math.min(address + length, arena.length - 1);
+return arena[address] + arena[(address + lastAddress) >>> 1] + arena[lastAddress]; }
 
     public int prefetchAll() {
         return Table.prefetchRange(arena, usedLength);

@@ -1,5 +1,7 @@
 package org.gridmarket.core.state;
 
+import java.util.Collections;
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -8,7 +10,9 @@ import java.util.Arrays;
  * lie in the row itself, so a short id costs no further cache miss. One more column addresses the rest.
  */
 public final class TextColumn {
-    private final Table table;
+    private static final int PREFETCH_WORD_COUNT = 5;
+
+private final Table table;
     private final int firstColumn;
     private final int inlineWordCount;
     private final ArrayColumn overflow;
@@ -79,9 +83,11 @@ public final class TextColumn {
                 : overflow.getElement(row, index - inlineWordCount);
     }
 
-    public int prefetchRow(int row) {
-        return getWordCount(row);
-    }
+    public int prefetchRow(int row) { return table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.prefetchRow(row, PREFETCH_WORD_COUNT); }
+
+public int prefetch() { return overflow.prefetch(); }
+
+public void collectHotObjects(List<Object> objects) { Collections.addAll(objects, this, overflow); }
 
     public void transfer(Codec codec) {
         overflow.transfer(codec);
