@@ -66,7 +66,8 @@ public final class CommandPrefetcher {
             Book book = books[index];
             sum += book.devices.prefetchRow(devices[index])
                     + book.feederId.charAt(0)
-                    + book.boundary.prefetchSlot(0) + book.shortages.prefetch()
+                    + book.boundary.prefetchSlot(0)
+                    + book.shortages.prefetch()
                     + book.rationing.prefetch();
         }
         return sum;

@@ -61,7 +61,7 @@ public final class Feeder implements Allocator {
         queries = new BookQueries(book, pathIds);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
-book.collectHotObjects(objects);
+        book.collectHotObjects(objects);
         hotObjects = objects.toArray();
     }
 

@@ -22,6 +22,7 @@ final class Matcher {
     private final OrderTable orders;
     private final Horizon horizon;
     private final Schedule schedule;
+    private final SlotQueue slots;
     private final Segments segments;
     private final HomeBookings homeBookings;
     private final SlotPreferences preferences;
@@ -33,6 +34,7 @@ final class Matcher {
         orders = book.orders;
         horizon = book.horizon;
         schedule = book.workspace.schedule;
+        slots = book.workspace.slotQueue;
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
         preferences = new SlotPreferences(book);
@@ -54,22 +56,36 @@ final class Matcher {
         }
         long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
-        collectSegments(order, quoteVersion, advanceWh <= 0, rationing);
-
-        while (segments.size() > 0 && orders.getUnfilledWh(order) > 0 && !schedule.isFull()) {
-            int segment = segments.pollCheapest();
-            long unfilledWh = orders.getUnfilledWh(order);
-            if (advanceWh >= unfilledWh || !book.offers.isLimitedByAdvanceShare(toRow(order, segment))) {
-                fillSegment(order, segment, unfilledWh, quoteVersion);
-            } else if (advanceWh > 0) {
-                advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
+        collectSlots(order, quoteVersion, advanceWh <= 0);
+        while (!slots.isEmpty() && needsMore(order)) {
+            int slot = slots.pollCheapest();
+            boolean limited = isLimitedByAdvanceShare(order, slot);
+            collectSegments(order, slot, rationing);
+            for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
+                long unfilledWh = orders.getUnfilledWh(order);
+                if (advanceWh >= unfilledWh || !limited) {
+                    fillSegment(order, segment, unfilledWh, quoteVersion);
+                } else if (advanceWh > 0) {
+                    advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
+                }
+            }
+            if (limited && advanceWh <= 0) {
+                slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
+    private boolean needsMore(int order) {
+        return orders.getUnfilledWh(order) > 0 && !schedule.isFull();
+    }
+
+    private boolean isLimitedByAdvanceShare(int order, int slot) {
+        return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
+    }
+
     private long fillSegment(int order, int segment, long maxWh, long quoteVersion) {
-        book.prefetchSlot(segments.getSlot(segment));
+        book.prefetchSlot(segments.getSlot());
         long maxWatts = computeMaxWatts(order, segment);
         long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh, quoteVersion);
         if (energyWh > 0) {
@@ -79,22 +95,24 @@ final class Matcher {
             long watts = totalWh == Units.computeEnergyWh(maxWatts, seconds)
                     ? maxWatts
                     : Units.computePowerWatts(totalWh, seconds);
-            trader.increase(order, segments.getSlot(segment), segments.getStart(segment), seconds, (int) watts, false);
+            trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
         }
         return energyWh;
     }
 
     /** Returns a lower bound on what {@link #fill} would add to the workspace's schedule, which holds {@code filledWh}. */
     long computeFillableWh(int order, long filledWh, long quoteVersion) {
-        collectSegments(order, quoteVersion, false, false);
+        collectSlots(order, quoteVersion, false);
         long limitedWh = 0;
         long unlimitedWh = 0;
-        for (int segment = 0; segment < Math.min(segments.size(), Schedule.MAX_SIZE - schedule.size()); segment++) {
+        for (int fillCount = schedule.size();
+                !slots.isEmpty() && fillCount < Schedule.MAX_SIZE;
+                fillCount += segments.size()) {
+            collectSegments(order, slots.pollCheapest(), false);
             // The segments of one slot share its headroom, so only the first is certain.
-            if (segment == 0 || segments.getSlot(segment) != segments.getSlot(segment - 1)) {
-                long energyWh = computeAvailableWh(
-                        order, segment, computeMaxWatts(order, segment), Long.MAX_VALUE, quoteVersion);
-                boolean limited = book.offers.isLimitedByAdvanceShare(toRow(order, segment));
+            if (segments.size() > 0) {
+                long energyWh = computeAvailableWh(order, 0, computeMaxWatts(order, 0), Long.MAX_VALUE, quoteVersion);
+                boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
                 limitedWh += limited ? energyWh : 0;
                 unlimitedWh += limited ? 0 : energyWh;
             }
@@ -103,8 +121,8 @@ final class Matcher {
     }
 
     private long computeMaxWatts(int order, int segment) {
-        long headroom = Math.max(0, book.offers.getHeadroom(toRow(order, segment), orders.getLevel(order)));
-        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot(segment)) - getPeakWatts(segment);
+        long headroom = Math.max(0, book.offers.getHeadroom(getSegmentRow(order), orders.getLevel(order)));
+        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom);
     }
 
@@ -119,11 +137,11 @@ final class Matcher {
         return energyWh <= 0
                 ? 0
                 : book.maker.limitByCost(
-                        toRow(order, segment), energyWh, getMaxCost(order, segments.getSlot(segment), quoteVersion));
+                        getSegmentRow(order), energyWh, getMaxCost(order, segments.getSlot(), quoteVersion));
     }
 
-    private int toRow(int order, int segment) {
-        return Horizon.toRow(segments.getSlot(segment), orders.getDirection(order));
+    private int getSegmentRow(int order) {
+        return Horizon.toRow(segments.getSlot(), orders.getDirection(order));
     }
 
     private int getMaxCost(int order, int slot, long quoteVersion) {
@@ -136,55 +154,62 @@ final class Matcher {
                 : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
     }
 
-    private void collectSegments(int order, long quoteVersion, boolean deferred, boolean rationing) {
-        segments.clear();
-        homeBookings.load(book, order);
-        long windowStart = book.getWindowStart(order);
+    private void collectSlots(int order, long quoteVersion, boolean deferred) {
+        slots.clear();
         int endSlot = book.getEndSlot(order);
-        int firstSlot = horizon.getSlot(windowStart);
         Offers offers = book.offers;
         Direction direction = orders.getDirection(order);
         int level = orders.getLevel(order);
+        int slot =
+                offers.findOpenSlot(horizon.getSlot(book.getWindowStart(order)), endSlot, direction, level, deferred);
+        if (slot >= endSlot) {
+            return;
+        }
+        homeBookings.load(book, order, endSlot);
         preferences.loadOrder(order);
-        int fill = 0;
-        for (int slot = firstSlot; slot < endSlot; slot++) {
+        for (; slot < endSlot; slot = offers.findOpenSlot(slot + 1, endSlot, direction, level, deferred)) {
             int row = Horizon.toRow(slot, direction);
-            if (!offers.isOpenTo(row, level) || (deferred && offers.isLimitedByAdvanceShare(row))) {
-                continue;
-            }
             int cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
-            boolean mayYield =
-                    (slot == firstSlot || slot == endSlot - 1) && (rationing || !horizon.hasReachedGate(slot));
-            if (cost <= getMaxCost(order, slot, quoteVersion)
-                    && !(mayYield && preferences.yieldsPartSlot(order, slot))) {
-                long start = Math.max(windowStart, horizon.getStartSecond(slot));
-                long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-                fill = collectSlotSegments(slot, start, end, cost + preferences.computeExpectedRent(row), fill);
+            if (cost <= getMaxCost(order, slot, quoteVersion)) {
+                slots.add(slot, cost + preferences.computeExpectedRent(row));
             }
         }
     }
 
-    /** Splits {@code [start, end)} at the fills from {@code firstFill} on, and returns the fill at which it stopped. */
-    private int collectSlotSegments(int slot, long start, long end, int cost, int firstFill) {
-        int fill = firstFill;
+    /** Collects the segments of the order's window in {@code slot}, or none if it yields the slot. */
+    private void collectSegments(int order, int slot, boolean rationing) {
+        long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
+        long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
+        boolean mayYield = end - start < horizon.getSlotSeconds() && (rationing || !horizon.hasReachedGate(slot));
+        if (mayYield && preferences.yieldsPartSlot(order, slot)) {
+            segments.reset(slot);
+        } else {
+            splitAtFills(slot, start, end);
+        }
+    }
+
+    /** Replaces the segments with {@code [start, end)}, split at the order's fills. */
+    private void splitAtFills(int slot, long start, long end) {
+        segments.reset(slot);
         long gapStart = start;
-        for (; fill < schedule.size() && schedule.getStart(fill) < end; fill++) {
+        for (int fill = schedule.findFirstEndingAfter(start);
+                fill < schedule.size() && schedule.getStart(fill) < end;
+                fill++) {
             if (schedule.givesRelief(fill) && isOutside(fill, start, end)) {
                 // Its release may wait until the slot ends, so further power goes on top of it.
                 continue;
             }
             if (gapStart < schedule.getStart(fill)) {
-                segments.add(slot, gapStart, schedule.getStart(fill), 0, cost);
+                segments.add(gapStart, schedule.getStart(fill), 0);
             }
             if (!isOutside(fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
-                segments.add(slot, schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill), cost);
+                segments.add(schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill));
             }
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
         }
         if (gapStart < end) {
-            segments.add(slot, gapStart, end, 0, cost);
+            segments.add(gapStart, end, 0);
         }
-        return fill;
     }
 
     /** Returns whether any part of {@code fill} lies outside {@code [start, end)}. */
@@ -222,8 +247,7 @@ final class Matcher {
 
     /** Returns the order's lowest power in a segment of {@code [start, end)} that is long enough for a request. */
     private int findLowestWatts(int slot, long start, long end, int peakWatts) {
-        segments.clear();
-        collectSlotSegments(slot, start, end, 0, 0);
+        splitAtFills(slot, start, end);
         int watts = peakWatts;
         for (int segment = 0; segment < segments.size(); segment++) {
             if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
@@ -237,5 +261,7 @@ final class Matcher {
         return preferences.computeSlotRank(order, slot);
     }
 
-void collectHotObjects(List<Object> objects) { Collections.addAll(objects, this, preferences); }
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, preferences);
+    }
 }

@@ -86,6 +86,18 @@ final class Offers {
         return (states[row] & ADVANCE_LIMITED) != 0;
     }
 
+    /** Returns the first slot of {@code [firstSlot, endSlot)} that such an order can book, or a later one if none. */
+    int findOpenSlot(int firstSlot, int endSlot, Direction direction, int level, boolean deferred) {
+        int slot = firstSlot;
+        for (; slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, direction);
+            if (!(deferred && isLimitedByAdvanceShare(row)) && isOpenTo(row, level)) {
+                break;
+            }
+        }
+        return slot;
+    }
+
     void setShortageExpected(int row, boolean expected) {
         setState(row, ADVANCE_LIMITED, expected && !horizon.hasReachedGate(Horizon.toSlot(row)) ? ADVANCE_LIMITED : 0);
     }

@@ -35,8 +35,8 @@ final class Releaser {
             retryAll();
         } else if (pending) {
             pending = false;
-prefetchReleasedSlots();
-for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+            prefetchReleasedSlots();
+            for (int fill = schedule.size() - 1; fill >= 0; fill--) {
                 int watts = plan.getReleasedWatts(schedule, fill);
                 if (watts > 0 && trader.reduce(order, fill, watts, FillKind.RELEASE) < watts) {
                     pending = true;
@@ -47,7 +47,13 @@ for (int fill = schedule.size() - 1; fill >= 0; fill--) {
         orders.setReleasePending(order, pending);
     }
 
-private void prefetchReleasedSlots() { for (int fill = 0; fill < schedule.size(); fill++) { if (plan.getReleasedWatts(schedule, fill) > 0) { book.prefetchSlot(book.horizon.getSlot(schedule.getStart(fill))); } } }
+    private void prefetchReleasedSlots() {
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (plan.getReleasedWatts(schedule, fill) > 0) {
+                book.prefetchSlot(book.horizon.getSlot(schedule.getStart(fill)));
+            }
+        }
+    }
 
     private void awaitHeadroom(int order, int fill) {
         int row = Horizon.toRow(

@@ -20,6 +20,7 @@ public final class Workspace {
 
     final HomeBookings homeBookings = new HomeBookings();
     final ReleasePlan releasePlan = new ReleasePlan();
+    final SlotQueue slotQueue = new SlotQueue();
     final Segments segments = new Segments();
     final QueuedDemand queuedDemand = new QueuedDemand();
     /** By slot, the cost at the highest rent. */

@@ -145,7 +145,7 @@ public final class DeviceTable {
 
     public void collectHotObjects(List<Object> objects) {
         Collections.addAll(objects, this, devices);
-deviceIds.collectHotObjects(objects);
+        deviceIds.collectHotObjects(objects);
     }
 
     public int prefetch() {

@@ -11,8 +11,6 @@ import java.util.Arrays;
 public final class ArrayColumn {
     public static final int MAX_LENGTH = 0x7FFF;
 
-    
-
     private final Table table;
     private final int column;
     private int[] arena = new int[1];
@@ -81,9 +79,12 @@ public final class ArrayColumn {
         return arena.length;
     }
 
-/** Loads the value's first {@code length} elements, at most 32, without waiting for its real length. */
-public int prefetchRow(int row, int length) { int address = table.get(row, column); int lastAddress = Math.min(address + length, arena.length - 1);
-return arena[address] + arena[(address + lastAddress) >>> 1] + arena[lastAddress]; }
+    /** Loads the value's first {@code length} elements, at most 32, without waiting for its real length. */
+    public int prefetchRow(int row, int length) {
+        int address = table.get(row, column);
+        int lastAddress = Math.min(address + length, arena.length - 1);
+        return arena[address] + arena[(address + lastAddress) >>> 1] + arena[lastAddress];
+    }
 
     public int prefetchAll() {
         return Table.prefetchRange(arena, usedLength);

@@ -1,9 +1,9 @@
 package org.gridmarket.core.state;
 
-import java.util.Collections;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Columns of a {@link Table} that hold text without NUL characters, as UTF-8 packed four bytes to an int. The first words
@@ -12,7 +12,7 @@ import java.util.Arrays;
 public final class TextColumn {
     private static final int PREFETCH_WORD_COUNT = 5;
 
-private final Table table;
+    private final Table table;
     private final int firstColumn;
     private final int inlineWordCount;
     private final ArrayColumn overflow;
@@ -83,11 +83,17 @@ private final Table table;
                 : overflow.getElement(row, index - inlineWordCount);
     }
 
-    public int prefetchRow(int row) { return table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.prefetchRow(row, PREFETCH_WORD_COUNT); }
+    public int prefetchRow(int row) {
+        return table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.prefetchRow(row, PREFETCH_WORD_COUNT);
+    }
 
-public int prefetch() { return overflow.prefetch(); }
+    public int prefetch() {
+        return overflow.prefetch();
+    }
 
-public void collectHotObjects(List<Object> objects) { Collections.addAll(objects, this, overflow); }
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, overflow);
+    }
 
     public void transfer(Codec codec) {
         overflow.transfer(codec);
