@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
@@ -158,22 +159,23 @@ public final class Ledger {
 
     /** Passes the rows of the retained and open slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
     public void forEachRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
-        Consumer<SettlementRow> filter = row -> {
-            if (row.slotStartMillis() >= fromMillis && row.slotStartMillis() < toMillis) {
-                consumer.accept(row);
-            }
-        };
+        LongPredicate isSelected = startMillis -> startMillis >= fromMillis && startMillis < toMillis;
         long dayMillis = Horizon.SECONDS_PER_DAY * 1000L;
         for (byte[] packed : closedSlotsByDay
                 .subMap(fromMillis / dayMillis, Math.max(fromMillis, toMillis) / dayMillis + 1)
                 .values()) {
             long[] values = unpack(packed);
             for (int index = 0; index < values.length; index += accountCount + 1) {
-                emitRows(values[index] * 1000, Arrays.copyOfRange(values, index + 1, index + 1 + accountCount), filter);
+                long startMillis = values[index] * 1000;
+                if (isSelected.test(startMillis)) {
+                    emitRows(startMillis, Arrays.copyOfRange(values, index + 1, index + 1 + accountCount), consumer);
+                }
             }
         }
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            emitRows(horizon.getStartMillis(slot), copyAccounts(slot), filter);
+            if (isSelected.test(horizon.getStartMillis(slot))) {
+                emitRows(horizon.getStartMillis(slot), copyAccounts(slot), consumer);
+            }
         }
     }
 

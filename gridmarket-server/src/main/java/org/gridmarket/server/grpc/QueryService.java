@@ -26,7 +26,6 @@ import org.gridmarket.protocol.v1.MarketRequest;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.ShardRequest;
 import org.gridmarket.protocol.v1.ViewProto;
-import org.gridmarket.server.history.SettlementHistory;
 import org.gridmarket.server.shard.DeviceScope;
 import org.gridmarket.server.shard.ShardLeader;
 import org.gridmarket.server.shard.ShardView;
@@ -159,12 +158,13 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
         });
         rows.addAll(
                 0,
-                SettlementHistory.listRows(
-                        leader.getState().getHistory(),
-                        view.lastSettlementPosition(),
-                        fromMillis,
-                        toMillis,
-                        MAX_SETTLEMENT_ROWS));
+                leader.getSettlementIndex()
+                        .listRows(
+                                leader.getState().getHistory(),
+                                view.lastSettlementPosition(),
+                                fromMillis,
+                                toMillis,
+                                MAX_SETTLEMENT_ROWS));
         if (rows.size() > MAX_SETTLEMENT_ROWS) {
             throw new InvalidInputException("the period has more than " + MAX_SETTLEMENT_ROWS
                     + " settlement rows on one shard; request a shorter one");

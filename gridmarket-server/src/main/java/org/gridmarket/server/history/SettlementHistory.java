@@ -1,13 +1,9 @@
 package org.gridmarket.server.history;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
@@ -33,35 +29,6 @@ public final class SettlementHistory {
         return records.append(RecordKind.SETTLEMENT, previousPosition, payload, payload.length);
     }
 
-    /**
-     * Returns the rows of the slots that start in {@code [fromMillis, toMillis)}, by slot and node.
-     *
-     * @param rowLimit the reading stops, and leaves out the oldest slots, once it has more rows than this
-     */
-    public static List<SettlementRow> listRows(
-            History history, long lastPosition, long fromMillis, long toMillis, int rowLimit) throws IOException {
-        List<List<SettlementRow>> slots = new ArrayList<>();
-        int rowCount = 0;
-        try (HistoryReader reader = HistoryReader.createRandom(history)) {
-            for (long position = lastPosition;
-                    position != DeviceEvent.NO_POSITION && rowCount <= rowLimit;
-                    position = reader.getPreviousPosition()) {
-                reader.seek(position);
-                List<SettlementRow> rows = readRows(reader);
-                long slotStartMillis = rows.get(0).slotStartMillis();
-                if (slotStartMillis < fromMillis && !parseSlot(reader).getLate()) {
-                    break;
-                }
-                if (slotStartMillis >= fromMillis && slotStartMillis < toMillis) {
-                    slots.add(rows);
-                    rowCount += rows.size();
-                }
-            }
-        }
-        Collections.reverse(slots);
-        return slots.stream().flatMap(Collection::stream).toList();
-    }
-
     /** Decodes the settlement record that {@code reader} is at. */
     public static List<SettlementRow> readRows(HistoryReader reader) throws IOException {
         return parseSlot(reader).getRowsList().stream()
@@ -69,7 +36,7 @@ public final class SettlementHistory {
                 .toList();
     }
 
-    private static SettledSlot parseSlot(HistoryReader reader) throws IOException {
+    static SettledSlot parseSlot(HistoryReader reader) throws IOException {
         return SettledSlot.parser().parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
     }
 }

@@ -12,6 +12,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.server.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
 
 /** One period in which a replica leads its shard: the entry point for inputs and subscriptions. It is thread-safe. */
@@ -24,6 +25,7 @@ public final class ShardLeader {
     private final LongAdder refusedCommandCount;
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> firstTick = new CompletableFuture<>();
+    private final SettlementIndex settlementIndex = new SettlementIndex();
     private volatile long publishedPosition;
     private volatile boolean stopped;
 
@@ -51,6 +53,10 @@ public final class ShardLeader {
 
     public ShardState getState() {
         return state;
+    }
+
+    public SettlementIndex getSettlementIndex() {
+        return settlementIndex;
     }
 
     public long getTerm() {

@@ -25,8 +25,10 @@ public record ShardView(
 
     /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
     public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {
-        List<SettlementRow> rows =
-                new ArrayList<>(queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis));
+        List<SettlementRow> rows = new ArrayList<>();
+        if (toMillis > settledBeforeMillis) {
+            rows.addAll(queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis));
+        }
         rows.addAll(handoff.listAdjustments(fromMillis, toMillis));
         return rows;
     }

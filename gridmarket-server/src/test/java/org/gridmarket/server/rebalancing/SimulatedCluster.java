@@ -33,7 +33,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.server.control.ControlView;
-import org.gridmarket.server.history.SettlementHistory;
+import org.gridmarket.server.history.SettlementIndex;
 import org.gridmarket.server.launcher.TestClusters;
 import org.gridmarket.server.shard.BatchOutcome;
 import org.gridmarket.server.shard.EntryOutcome;
@@ -258,12 +258,13 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         ShardView view = getState(shardId).query(current -> current);
         try {
             return TestCommands.sumCharges(view.listOpenSettlement(0, Limits.MAX_TIME_MILLIS))
-                    + TestCommands.sumCharges(SettlementHistory.listRows(
-                            getState(shardId).getHistory(),
-                            view.lastSettlementPosition(),
-                            0,
-                            Limits.MAX_TIME_MILLIS,
-                            Integer.MAX_VALUE));
+                    + TestCommands.sumCharges(new SettlementIndex()
+                            .listRows(
+                                    getState(shardId).getHistory(),
+                                    view.lastSettlementPosition(),
+                                    0,
+                                    Limits.MAX_TIME_MILLIS,
+                                    Integer.MAX_VALUE));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
