@@ -7,6 +7,7 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a device's command, and emits the decision as one event. */
@@ -104,6 +105,8 @@ final class CommandHandler {
     private void accept(int order, Command command) {
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
+        int cost = book.offers.getCost(Horizon.toRow(0, orders.getDirection(order)));
+        long oldClaimedWh = book.rationing.computeClaimedWh(order, cost);
         OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
@@ -112,6 +115,9 @@ final class CommandHandler {
             setTerms(order, terms);
         }
         releaser.releaseExcess(order);
+        if (command.action() != Action.PLACE) {
+            book.rationing.recordWithdrawal(order, oldClaimedWh - book.rationing.computeClaimedWh(order, cost), cost);
+        }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, Urgency.PROMPT);
         } else if (terms != null) {

@@ -15,8 +15,8 @@ public enum Parameter {
     PRICE_CAP(600_000, 0, Limits.MAX_PRICE),
     /** The price below which export rent is cut. */
     PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
-    /** The rent at full utilisation, where rank takes over from price. */
-    MAX_CURVE_RENT(200, 0, Limits.MAX_PRICE),
+    /** The rent at full utilisation, where rank takes over from price. 49 is the least at which all eight levels differ. */
+    MAX_CURVE_RENT(49, 0, Limits.MAX_PRICE),
     /** What an order adds to the price of a slot that was lately short when it chooses slots. It is never charged. */
     EXPECTED_RENT(20_000, 0, Limits.MAX_PRICE),
     /** The share of an allowance that each level may book at the full lead time. */

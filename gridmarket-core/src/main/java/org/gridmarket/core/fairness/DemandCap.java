@@ -24,7 +24,14 @@ public final class DemandCap {
     private static final int RECENT_WH = 0;
 
     private static final int TYPICAL_DAILY_KWH = 2;
-    private static final int COLUMN_COUNT = 3;
+
+    /** A leaky bucket of the energy that the home obtained with demand that it then withdrew. */
+    private static final int UNEARNED_WH = 3;
+
+    private static final int COLUMN_COUNT = 4;
+
+    /** A finished order drains this share of its demand from {@link #UNEARNED_WH}. */
+    private static final int TOLERATED_UNEARNED_PERCENT = 5;
 
     /** Recent demand sums to four days' demand, so homes that enrolled at different times soon compare. */
     private static final int DAILY_RETENTION_PERCENT = 75;
@@ -32,7 +39,7 @@ public final class DemandCap {
     /** A home is never capped below two days of typical demand, however little its neighbours order. */
     private static final int MIN_CAP_PERMILLE = 2000;
 
-    private static final int SPREAD_MULTIPLE = 4;
+    private static final int MIN_SPREAD_MULTIPLE = 4;
     private static final int MIN_SAMPLE_SIZE = 8;
     private static final int MAX_SAMPLE_SIZE = 128;
     private static final int NO_CAP = 0;
@@ -104,6 +111,16 @@ public final class DemandCap {
     public void recordDemand(int home, Direction direction, long demandWh) {
         int column = RECENT_WH + direction.getIndex();
         homes.set(home, column, (int) Math.min(Integer.MAX_VALUE, homes.get(home, column) + demandWh));
+        homes.set(home, UNEARNED_WH, (int)
+                Math.max(0, homes.get(home, UNEARNED_WH) - demandWh * TOLERATED_UNEARNED_PERCENT / 100));
+    }
+
+    /** Adds {@code unearnedWh}, which may be negative, to the home's bucket of one typical day, and returns the overflow. */
+    long addUnearnedWh(int home, long unearnedWh) {
+        long totalWh = homes.get(home, UNEARNED_WH) + unearnedWh;
+        long capacityWh = Math.min(Integer.MAX_VALUE, homes.get(home, TYPICAL_DAILY_KWH) * 1000L);
+        homes.set(home, UNEARNED_WH, (int) IntegerMath.clamp(totalWh, -capacityWh, capacityWh));
+        return Math.max(0, totalWh - capacityWh);
     }
 
     /** Applies one day's decay. */
@@ -138,10 +155,10 @@ public final class DemandCap {
         Arrays.sort(ratiosPermille, 0, sampleSize);
         long medianPermille = ratiosPermille[(sampleSize - 1) / 2];
         long upperPermille = ratiosPermille[(sampleSize - 1) * 9 / 10];
+        // A small sample often underestimates the spread, which would cap truthful homes.
+        int spreadMultiple = MIN_SPREAD_MULTIPLE + MAX_SAMPLE_SIZE / sampleSize;
         return (int) IntegerMath.clamp(
-                upperPermille + SPREAD_MULTIPLE * (upperPermille - medianPermille),
-                MIN_CAP_PERMILLE,
-                Integer.MAX_VALUE);
+                upperPermille + spreadMultiple * (upperPermille - medianPermille), MIN_CAP_PERMILLE, Integer.MAX_VALUE);
     }
 
     public int prefetchAll() {

@@ -25,13 +25,31 @@ public final class Rationing {
     private static final int PRIOR_WH = 2000;
 
     /** The rest of a window is never expected to deliver more than full power for this share of its length. */
-    private static final int MAX_DUTY_PERCENT = 80;
+    private static final int MAX_DUTY_PERCENT = 50;
+
+    /**
+     * The factor on the distance of a bronze home's shortfall from its feeder's bronze mean. Without it, bronze absorbs
+     * nearly all of a bad night, and the homes with large orders on that night fall behind.
+     */
+    private static final int BRONZE_DEVIATION_GAIN = 3;
+
+    /** Inflation by a factor up to this one loses more than it gains. The demand cap allows a factor of about three. */
+    private static final int WITHDRAWAL_PENALTY_FACTOR = 4;
+
+    /** An order claims up to this multiple of what it can still take, so that a cancel near the deadline counts too. */
+    private static final int CLAIMED_WINDOW_MULTIPLE = 4;
+
+    /** The weight of a withdrawal at the deadline. Slight inflation leaves little unearned energy, but is withdrawn late. */
+    private static final int LATE_WITHDRAWAL_WEIGHT = 3;
 
     /** Keeps the odds of a home that has had nothing finite, at 50. */
     private static final int MIN_SERVED_PPM = 20_000;
 
     /** The index in {@link #outlookPpm} of the import direction's {@link #computeColdDeferredPpm}. */
     private static final int COLD_DEFERRED = Summary.Header.GROUP_COUNT;
+
+    /** The index in {@link #outlookPpm} of the import direction's long-term bronze mean, which is 0 on a first day. */
+    private static final int BRONZE_MEAN = COLD_DEFERRED + 2;
 
     private final Boundary boundary;
     private final Rules rules;
@@ -40,8 +58,8 @@ public final class Rationing {
     private final ShortageMemory shortages;
     private final DemandCap demandCap;
 
-    /** The mean shortfall by group, then the cold start's share by direction. */
-    private final int[] outlookPpm = new int[COLD_DEFERRED + 2];
+    /** The mean shortfall by group, then the cold start's share and the bronze mean by direction. */
+    private final int[] outlookPpm = new int[BRONZE_MEAN + 2];
 
     public Rationing(
             Boundary boundary,
@@ -93,10 +111,23 @@ public final class Rationing {
         long demandWh = lackingWh + filledWh;
         long remainingWh = computeWindowWh(order, nowSecond);
         long pacedWh = IntegerMath.scale(demandWh, remainingWh, Math.max(1, computeWindowWh(order, 0)));
-        long expectedWh = Math.min(
-                pacedWh * (IntegerMath.PPM - getLevelShortfallPpm(order)) / IntegerMath.PPM,
-                remainingWh * MAX_DUTY_PERCENT / 100);
-        return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
+        // Bronze expects its full pace, so silver goes first early in a window, when most cancels are still to come.
+        boolean isBronze = orders.getLevel(order) == ServiceLevel.BRONZE.ordinal();
+        long pacePpm = IntegerMath.PPM - (isBronze ? 0L : getLevelShortfallPpm(order));
+        long expectedWh = Math.min(pacedWh * pacePpm / IntegerMath.PPM, remainingWh * MAX_DUTY_PERCENT / 100);
+        long shortfallPpm = computeShortfallPpm(order, lackingWh - expectedWh, demandWh);
+        return toRank(orders.getLevel(order), isBronze ? amplifyBronzeDeviation(order, shortfallPpm) : shortfallPpm);
+    }
+
+    private long amplifyBronzeDeviation(int order, long shortfallPpm) {
+        long meanPpm = outlookPpm[BRONZE_MEAN + orders.getDirection(order).getIndex()];
+        if (meanPpm == 0) {
+            return shortfallPpm;
+        }
+        // The second bound keeps the result below 100% and strictly increasing.
+        return Math.min(
+                meanPpm + BRONZE_DEVIATION_GAIN * (shortfallPpm - meanPpm),
+                IntegerMath.PPM - (IntegerMath.PPM - shortfallPpm) / BRONZE_DEVIATION_GAIN);
     }
 
     /** Orders of one device and side with overlapping windows are ranked as one, so that splitting gains nothing. */
@@ -135,8 +166,51 @@ public final class Rationing {
         Direction direction = orders.getDirection(order);
         long priorUnservedWh = (long) PRIOR_WH * getLevelShortfallPpm(order) / IntegerMath.PPM;
         long unservedWh = history.getUnservedWh(home, direction) + priorUnservedWh + addedUnservedWh;
-        return IntegerMath.scale(
-                unservedWh, IntegerMath.PPM, addedDemandWh + PRIOR_WH + history.getDemandWh(home, direction));
+        long demandWh = addedDemandWh + PRIOR_WH + history.getDemandWh(home, direction);
+        return Math.max(-IntegerMath.PPM, IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh));
+    }
+
+    /** Returns the order's energy, less the part that a cancel, its window, its power or a limit price below {@code cost} rules out. */
+    public long computeClaimedWh(int order, int cost) {
+        boolean canFill = !orders.isCancelled(order) && orders.getMaxCost(order) >= cost;
+        long windowWh = canFill ? computeWindowWh(order, boundary.getHorizon().getTradingSecond()) : 0;
+        return orders.getFilledWh(order) + Math.min(orders.getUnfilledWh(order), CLAIMED_WINDOW_MULTIPLE * windowWh);
+    }
+
+    /**
+     * Records that a command has taken {@code withdrawnWh} off the order's {@linkplain #computeClaimedWh claim}, or added to it if negative.
+     *
+     * <p>Rationing serves shares of claims, so the withdrawn share of the filled energy is unearned. Occasional cancels fit
+     * in the home's bucket. A home that routinely inflates and withdraws overflows it, and loses shortfall.
+     */
+    public void recordWithdrawal(int order, long withdrawnWh, int cost) {
+        if (withdrawnWh == 0 || getLevelShortfallPpm(order) == 0) {
+            return;
+        }
+        int home = orders.getHome(order);
+        long filledWh = 0;
+        long claimedWh = 0;
+        for (int part = orders.getFirstOfHome(home); part != OrderTable.NONE; part = orders.getNextOfHome(part)) {
+            if (part == order || isSameDemand(order, part)) {
+                filledWh += orders.getFilledWh(part);
+                claimedWh += computeClaimedWh(part, cost);
+            }
+        }
+        if (filledWh == 0) {
+            return;
+        }
+        // As a difference of one function of the claim, this sums to zero over amendments that restore the claim.
+        long unearnedWh = IntegerMath.scale(filledWh, filledWh, claimedWh)
+                - IntegerMath.scale(filledWh, filledWh, Math.max(filledWh, claimedWh + withdrawnWh));
+        long windowSeconds = Math.max(1, orders.getDeadline(order) - orders.getEarliestStart(order));
+        long elapsedSeconds =
+                Math.min(windowSeconds, boundary.getHorizon().getTradingSecond() - orders.getEarliestStart(order));
+        long weightedWh = IntegerMath.scale(
+                unearnedWh, Math.max(windowSeconds, LATE_WITHDRAWAL_WEIGHT * elapsedSeconds), windowSeconds);
+        long overflowWh = demandCap.addUnearnedWh(home, weightedWh);
+        if (overflowWh > 0) {
+            history.applyPenalty(home, orders.getDirection(order), WITHDRAWAL_PENALTY_FACTOR * overflowWh);
+        }
     }
 
     /** Returns the mean shortfall of the order's level behind the binding node. */
@@ -157,6 +231,10 @@ public final class Rationing {
         }
         for (Direction direction : Direction.BOTH) {
             outlookPpm[COLD_DEFERRED + direction.getIndex()] = computeColdDeferredPpm(direction);
+            outlookPpm[BRONZE_MEAN + direction.getIndex()] = shortages.isCold()
+                    ? 0
+                    : history.computeLongTermShortfallPpm(
+                            Summary.Header.toGroup(direction, ServiceLevel.BRONZE.ordinal()));
         }
     }
 

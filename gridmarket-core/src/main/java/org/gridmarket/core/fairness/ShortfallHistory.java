@@ -18,12 +18,34 @@ public final class ShortfallHistory {
     private static final int UNSERVED_WH = 2;
     private static final int COLUMN_COUNT = 4;
 
-    /** The totals by level predict tonight's shortage, so they forget faster than a home's history. */
-    private static final int GROUP_RETENTION_PERCENT = 75;
+    /** The recent totals predict tonight's shortage, so they forget faster than a home's history. */
+    private static final int RECENT_RETENTION_PERMILLE = 750;
 
     private final Table homes = new Table(0, COLUMN_COUNT);
-    private long[] groupDemandWh = new long[Summary.Header.GROUP_COUNT];
-    private long[] groupUnservedWh = new long[Summary.Header.GROUP_COUNT];
+    private final GroupTotals recentTotals = new GroupTotals();
+
+    /** These decay like the homes' histories, so that a home can be compared with its level. */
+    private final GroupTotals longTermTotals = new GroupTotals();
+
+    private static final class GroupTotals {
+        private long[] demandWh = new long[Summary.Header.GROUP_COUNT];
+        private long[] unservedWh = new long[Summary.Header.GROUP_COUNT];
+
+        void addOrder(int group, long orderServedWh, long orderUnservedWh) {
+            demandWh[group] += orderServedWh + orderUnservedWh;
+            unservedWh[group] += orderUnservedWh;
+        }
+
+        void decayTotals(long keptPermille) {
+            Arrays.setAll(demandWh, group -> demandWh[group] * keptPermille / IntegerMath.PERMILLE);
+            Arrays.setAll(unservedWh, group -> unservedWh[group] * keptPermille / IntegerMath.PERMILLE);
+        }
+
+        void transfer(Codec codec) {
+            demandWh = codec.transfer(demandWh);
+            unservedWh = codec.transfer(unservedWh);
+        }
+    }
 
     public void addHome() {
         homes.appendRow();
@@ -37,6 +59,12 @@ public final class ShortfallHistory {
         return homes.get(home, UNSERVED_WH + direction.getIndex());
     }
 
+    /** Returns the mean shortfall of {@code group} on this feeder, over the same period as a home's history. */
+    int computeLongTermShortfallPpm(int group) {
+        return (int) IntegerMath.scale(
+                longTermTotals.unservedWh[group], IntegerMath.PPM, Math.max(1, longTermTotals.demandWh[group]));
+    }
+
     /** Records a finished order. */
     public void record(int home, Direction direction, int level, long servedWh, long unservedWh) {
         long homeDemandWh = getDemandWh(home, direction) + servedWh + unservedWh;
@@ -46,8 +74,14 @@ public final class ShortfallHistory {
         homes.set(home, DEMAND_WH + direction.getIndex(), (int) (homeDemandWh >> shift));
         homes.set(home, UNSERVED_WH + direction.getIndex(), (int) (homeUnservedWh >> shift));
         int group = Summary.Header.toGroup(direction, level);
-        groupDemandWh[group] += servedWh + unservedWh;
-        groupUnservedWh[group] += unservedWh;
+        recentTotals.addOrder(group, servedWh, unservedWh);
+        longTermTotals.addOrder(group, servedWh, unservedWh);
+    }
+
+    /** Takes {@code penaltyWh} off the home's unserved energy, which may become negative. */
+    void applyPenalty(int home, Direction direction, long penaltyWh) {
+        homes.set(home, UNSERVED_WH + direction.getIndex(), (int)
+                Math.max(-Integer.MAX_VALUE, getUnservedWh(home, direction) - penaltyWh));
     }
 
     /** Applies one day's decay, of which {@code decayPermille} is the homes'. */
@@ -58,15 +92,15 @@ public final class ShortfallHistory {
                 homes.set(home, column, (int) (homes.get(home, column) * keptPermille / IntegerMath.PERMILLE));
             }
         }
-        Arrays.setAll(groupDemandWh, group -> groupDemandWh[group] * GROUP_RETENTION_PERCENT / 100);
-        Arrays.setAll(groupUnservedWh, group -> groupUnservedWh[group] * GROUP_RETENTION_PERCENT / 100);
+        recentTotals.decayTotals(RECENT_RETENTION_PERMILLE);
+        longTermTotals.decayTotals(keptPermille);
     }
 
     /** Writes the totals to the summary for the parent. */
     public void report(Link link) {
         for (int group = 0; group < Summary.Header.GROUP_COUNT; group++) {
-            link.setOutgoingHeader(Summary.Header.DEMAND_WH + group, groupDemandWh[group]);
-            link.setOutgoingHeader(Summary.Header.UNSERVED_WH + group, groupUnservedWh[group]);
+            link.setOutgoingHeader(Summary.Header.DEMAND_WH + group, recentTotals.demandWh[group]);
+            link.setOutgoingHeader(Summary.Header.UNSERVED_WH + group, recentTotals.unservedWh[group]);
         }
     }
 
@@ -80,8 +114,8 @@ public final class ShortfallHistory {
 
     public void transfer(Codec codec) {
         homes.transfer(codec);
-        groupDemandWh = codec.transfer(groupDemandWh);
-        groupUnservedWh = codec.transfer(groupUnservedWh);
+        recentTotals.transfer(codec);
+        longTermTotals.transfer(codec);
     }
 
     public void collectHotObjects(List<Object> objects) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rank the order's priority; a higher rank is served first
  * @param queuedAheadCount the feeder's queued orders on the same side with a higher rank
- * @param homeShortfallPpm the home's decayed unserved share, in parts per million
+ * @param homeShortfallPpm the home's decayed unserved share, in parts per million; negative after a penalty
  * @param levelShortfallPpm the mean of that figure for the order's level behind the binding node
  * @param advanceLimitWh how much the order may book ahead of the gate in slots where a shortage is expected
  * @param countedWh the part of the order's energy that is within its home's demand cap, and so earns rank

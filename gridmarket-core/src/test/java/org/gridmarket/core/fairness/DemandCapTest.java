@@ -22,7 +22,8 @@ class DemandCapTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "equal neighbours,          1, 10, 12000,   0,  3000,  12000",
-        "varied neighbours,         1, 10, 12000, 1000, 3000,  37000",
+        "varied neighbours,         1, 10, 12000, 1000, 3000,  81000",
+        "many varied neighbours,    1, 100, 12000, 100, 3000,  41000",
         "twice the rating,          1, 10, 12000,   0,  6000,  24000",
         "neighbours order little,   1, 10,   100,   0,  3000,  10000",
         "too few neighbours,        1,  6, 12000,   0,  3000, 100000",

@@ -15,6 +15,10 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.Explanation;
 import org.junit.jupiter.api.Test;
@@ -116,6 +120,46 @@ class RationingTest {
         assertThat(placeAndExplain(grid, "b", PROBE).homeShortfallPpm()).isZero();
     }
 
+    /** Each order gets 1 kWh of 20 before it is cancelled. The device's typical day is 5 kWh. */
+    @ParameterizedTest
+    @CsvSource({"true, 1, false", "true, 8, true", "false, 8, false"})
+    void onlyRepeatedCancelsInAShortageArePenalized(boolean hasShortage, int cancelCount, boolean expectedPenalty) {
+        TestGrid grid = hasShortage ? expireUnserved(buy(5000)) : createFullFeeder();
+        grid.enrolDevice(new Device("tank", "tank", "feeder", DeviceKind.HOT_WATER, 3000, 0));
+        grid.setLimits("feeder", 2000, 0);
+        grid.runPriceRounds();
+        for (int index = 0; index < cancelCount; index++) {
+            TestOrder order = buy(20_000).withPower(3000).withSlots(2 + index, 5 + index);
+            grid.submit("tank", Action.PLACE, "order-" + index, order, Command.NO_QUOTE);
+            grid.advanceTo(toSlotMillis(3 + index));
+            grid.submit("tank", Action.CANCEL, "order-" + index, order, Command.NO_QUOTE);
+            grid.runPriceRounds();
+        }
+
+        assertThat(placeAndExplain(grid, "tank", PROBE.withSlots(11, 11)).homeShortfallPpm() < 0)
+                .isEqualTo(expectedPenalty);
+    }
+
+    /** Homes "b" and "c" get 75% and 25% of their demand, so the mean shortfall is 50%. */
+    private static double computeRankRatioAfterADay(ServiceLevel level) {
+        TestGrid grid = GridBuilder.describeFeeder(6000).setSuppliedHours(30).build();
+        grid.place("b", buy(4000).withLevel(level).withSlots(1, 1));
+        grid.place("c", buy(4000).withLevel(level).withSlots(1, 1));
+        grid.place("c", buy(1333).withLevel(level).withSlots(2, 2));
+        for (int slot = 1; slot <= 50; slot++) {
+            grid.advanceTo(toSlotMillis(slot));
+        }
+        TestOrder probe = buy(1).withLevel(level).withSlots(52, 52);
+        return placeAndExplain(grid, "c", probe).rank()
+                / (double) placeAndExplain(grid, "b", probe).rank();
+    }
+
+    @Test
+    void bronzeRanksSpreadMoreThanSilverRanksOfTheSameShortfalls() {
+        assertThat(computeRankRatioAfterADay(ServiceLevel.BRONZE))
+                .isGreaterThan(3 * computeRankRatioAfterADay(ServiceLevel.SILVER));
+    }
+
     @Test
     void unservedBuyAddsNoShortfallToSells() {
         TestGrid grid = expireUnserved(buy(5000));
@@ -135,7 +179,7 @@ class RationingTest {
 
     @Test
     void minimumAdvanceShareFallsWithTheLevelShortfall() {
-        ScarceFeeder feeder = new ScarceFeeder();
+        ScarceFeeder feeder = new ScarceFeeder(ScarceFeeder.Population.IDENTICAL_SILVER);
         feeder.runNight(feeder.createOrder());
         feeder.placeControlOrders();
 
@@ -150,7 +194,7 @@ class RationingTest {
     /** The cold start does not foresee a shortage that lasts five hours, so the first night favours early orders. */
     @Test
     void everyHomeIsWithinOneSlotOfAnEqualShareFromTheSecondNight() {
-        ScarceFeeder feeder = new ScarceFeeder();
+        ScarceFeeder feeder = new ScarceFeeder(ScarceFeeder.Population.IDENTICAL_SILVER);
         feeder.runNight(feeder.createOrder());
         for (int nightCount = 2; nightCount <= 5; nightCount++) {
             feeder.runNight(feeder.createOrder());

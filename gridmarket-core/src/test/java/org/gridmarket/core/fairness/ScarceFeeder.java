@@ -4,6 +4,7 @@ import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,13 +16,29 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
 
 /**
- * A feeder under the default parameters whose limit covers 80% of what its ten identical silver homes need each night.
+ * A feeder under the default parameters whose limit covers 80% of what its ten homes need on an average night.
  * The control homes order their true demand. A test sends the commands of {@link #SUBJECT_ID}.
  */
 final class ScarceFeeder {
+    /** The homes' service level, and whether the control homes' demand varies between homes and nights. */
+    enum Population {
+        IDENTICAL_SILVER(ServiceLevel.SILVER, false),
+        VARIED_SILVER(ServiceLevel.SILVER, true),
+        VARIED_BRONZE(ServiceLevel.BRONZE, true);
+
+        private final ServiceLevel level;
+        private final boolean varied;
+
+        Population(ServiceLevel level, boolean varied) {
+            this.level = level;
+            this.varied = varied;
+        }
+    }
+
     static final String SUBJECT_ID = "subject";
     static final List<String> CONTROL_IDS =
             IntStream.range(0, 9).mapToObj(index -> "control-" + index).toList();
@@ -47,7 +64,11 @@ final class ScarceFeeder {
             .build();
     private int firstSlot = LEAD_SLOT_COUNT;
 
-    ScarceFeeder() {
+    private final Population population;
+    private final Random random = new Random(1);
+
+    ScarceFeeder(Population population) {
+        this.population = population;
         Stream.concat(Stream.of(SUBJECT_ID), CONTROL_IDS.stream())
                 .map(id -> new Device(id, "home-" + id, "feeder", DeviceKind.EV, RATING_WATTS, RATING_WATTS))
                 .forEach(grid::enrolDevice);
@@ -60,11 +81,20 @@ final class ScarceFeeder {
 
     /** Returns an order for the true demand of the current night. */
     TestOrder createOrder() {
-        return TestOrder.buy(DEMAND_WH).withPower(RATING_WATTS).withSlots(firstSlot, firstSlot + WINDOW_SLOT_COUNT - 1);
+        return TestOrder.buy(DEMAND_WH)
+                .withLevel(population.level)
+                .withPower(RATING_WATTS)
+                .withSlots(firstSlot, firstSlot + WINDOW_SLOT_COUNT - 1);
     }
 
     void placeControlOrders() {
-        CONTROL_IDS.forEach(id -> grid.place(id, createOrder()));
+        for (int index = 0; index < CONTROL_IDS.size(); index++) {
+            // The homes' means run from 6 to 14 kWh, and a night differs from the mean by up to 3 kWh.
+            long variationWh = (index - CONTROL_IDS.size() / 2) * 1000L + random.nextInt(-3000, 3001);
+            grid.place(
+                    CONTROL_IDS.get(index),
+                    createOrder().withEnergy(DEMAND_WH + (population.varied ? variationWh : 0)));
+        }
         grid.runPriceRounds();
     }
 

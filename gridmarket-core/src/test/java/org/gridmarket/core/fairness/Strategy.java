@@ -5,6 +5,7 @@ import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
 import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
 import static org.gridmarket.core.fairness.ScarceFeeder.WINDOW_SLOT_COUNT;
 
+import java.util.function.UnaryOperator;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.Action;
@@ -25,7 +26,13 @@ enum Strategy {
     INFLATE_TO_FEASIBLE,
     INFLATE_BEYOND_FEASIBLE,
     INFLATE_THEN_CANCEL,
+    INFLATE_BY_HALF_THEN_CANCEL,
     INFLATE_THEN_REDUCE,
+    INFLATE_THEN_REDUCE_ON_DELIVERY,
+    INFLATE_THEN_END_WINDOW,
+    INFLATE_THEN_REDUCE_POWER,
+    INFLATE_THEN_REDUCE_LIMIT_PRICE,
+    ADD_ORDER_THEN_CANCEL,
     INFLATE_IN_PARTS,
     INFLATE_BY_SHORTFALL;
 
@@ -33,6 +40,14 @@ enum Strategy {
     static final long FEASIBLE_WH = WINDOW_SLOT_COUNT * SLOT_WH;
 
     private static final int PART_COUNT = 5;
+
+    /** Returns whether the subject sends the same commands as a truthful home with a larger demand. */
+    boolean imitatesLargerDemand() {
+        return switch (this) {
+            case INFLATE_TO_FEASIBLE, INFLATE_BEYOND_FEASIBLE, INFLATE_IN_PARTS, INFLATE_BY_SHORTFALL -> true;
+            default -> false;
+        };
+    }
 
     void runNight(ScarceFeeder feeder) {
         TestOrder order = feeder.createOrder();
@@ -49,7 +64,17 @@ enum Strategy {
             case EXTEND_DEADLINE -> extendDeadline(feeder, order);
             case INFLATE_TO_FEASIBLE -> feeder.runNight(order.withEnergy(FEASIBLE_WH));
             case INFLATE_BEYOND_FEASIBLE -> feeder.runNight(order.withEnergy(10 * FEASIBLE_WH));
-            case INFLATE_THEN_CANCEL -> inflateThenCancel(feeder, order);
+            case INFLATE_THEN_CANCEL -> inflateThenCancel(feeder, order.withEnergy(FEASIBLE_WH));
+            case INFLATE_BY_HALF_THEN_CANCEL -> inflateThenCancel(feeder, order.withEnergy(DEMAND_WH * 3 / 2));
+            case INFLATE_THEN_REDUCE_ON_DELIVERY -> inflateThenAmend(feeder, inflated -> order);
+            case INFLATE_THEN_END_WINDOW ->
+                inflateThenAmend(
+                        feeder,
+                        inflated -> inflated.withWindow(
+                                order.startMillis(), feeder.getGrid().getMarketMillis() + 2000));
+            case INFLATE_THEN_REDUCE_POWER -> inflateThenAmend(feeder, inflated -> inflated.withPower(1));
+            case INFLATE_THEN_REDUCE_LIMIT_PRICE -> inflateThenAmend(feeder, inflated -> inflated.withLimitPrice(0));
+            case ADD_ORDER_THEN_CANCEL -> addOrderThenCancel(feeder, order);
             case INFLATE_THEN_REDUCE -> inflateThenReduce(feeder, order);
             case INFLATE_IN_PARTS -> splitOrder(feeder, order.withEnergy(FEASIBLE_WH), 0);
             case INFLATE_BY_SHORTFALL -> feeder.runNight(order.withEnergy(DEMAND_WH * 13 / 10));
@@ -131,9 +156,31 @@ enum Strategy {
     }
 
     private static void inflateThenCancel(ScarceFeeder feeder, TestOrder order) {
-        feeder.runNight(order.withEnergy(FEASIBLE_WH), index -> {
+        withdrawOnDelivery(feeder, order, () -> feeder.getGrid().cancel(SUBJECT_ID));
+    }
+
+    private static void inflateThenAmend(ScarceFeeder feeder, UnaryOperator<TestOrder> amendment) {
+        TestOrder inflated = feeder.createOrder().withEnergy(FEASIBLE_WH);
+        withdrawOnDelivery(feeder, inflated, () -> feeder.getGrid().amend(SUBJECT_ID, amendment.apply(inflated)));
+    }
+
+    private static void addOrderThenCancel(ScarceFeeder feeder, TestOrder order) {
+        feeder.getGrid().place(SUBJECT_ID, order);
+        submitCommand(feeder, Action.PLACE, "extra", order);
+        feeder.placeControlOrders();
+        feeder.finishNight(index -> {
             if (feeder.sumDeliveredWh() >= DEMAND_WH) {
                 feeder.getGrid().cancel(SUBJECT_ID);
+                submitCommand(feeder, Action.CANCEL, "extra", order);
+            }
+        });
+    }
+
+    /** Places {@code order}, and runs {@code withdrawal} in each slot after the true demand has been delivered. */
+    private static void withdrawOnDelivery(ScarceFeeder feeder, TestOrder order, Runnable withdrawal) {
+        feeder.runNight(order, index -> {
+            if (feeder.sumDeliveredWh() >= DEMAND_WH) {
+                withdrawal.run();
             }
         });
     }

@@ -8,53 +8,78 @@ import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.gridmarket.core.fairness.ScarceFeeder.Population;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares what one home gets over 14 scarce nights with each strategy against what it gets with truthful orders. */
 class StrategyTest {
     private static final int TRUTHFUL_NIGHT_COUNT = 3;
     private static final int NIGHT_COUNT = 14;
-    private static final Map<Strategy, Outcome> OUTCOMES = new ConcurrentHashMap<>();
+    private static final Map<Trial, Outcome> OUTCOMES = new ConcurrentHashMap<>();
 
     /** The subject's net energy, and its net payment per unit of that energy in pence per MWh. */
     private record Outcome(long energyWh, long price) {}
 
-    private static Outcome getOutcome(Strategy strategy) {
-        return OUTCOMES.computeIfAbsent(strategy, StrategyTest::runStrategy);
+    record Trial(Population population, Strategy strategy) {}
+
+    private static Outcome getOutcome(Population population, Strategy strategy) {
+        return OUTCOMES.computeIfAbsent(new Trial(population, strategy), StrategyTest::runTrial);
     }
 
-    private static Outcome runStrategy(Strategy strategy) {
-        ScarceFeeder feeder = new ScarceFeeder();
+    private static Outcome runTrial(Trial trial) {
+        ScarceFeeder feeder = new ScarceFeeder(trial.population());
         for (int night = 0; night < TRUTHFUL_NIGHT_COUNT; night++) {
             Strategy.TRUTHFUL.runNight(feeder);
         }
         long initialEnergyWh = feeder.sumEnergyWh(SUBJECT_ID);
         long initialAmount = feeder.sumAmounts(SUBJECT_ID);
         for (int night = 0; night < NIGHT_COUNT; night++) {
-            strategy.runNight(feeder);
+            trial.strategy().runNight(feeder);
         }
         feeder.getGrid().finishAudit();
         long energyWh = feeder.sumEnergyWh(SUBJECT_ID) - initialEnergyWh;
         Outcome outcome = new Outcome(energyWh, (feeder.sumAmounts(SUBJECT_ID) - initialAmount) / energyWh);
-        System.out.println(strategy + " " + outcome);
+        System.out.println(trial.population() + " " + trial.strategy() + " " + outcome);
         return outcome;
     }
 
     @Test
     void truthfulHomeGetsAnEqualShare() {
-        assertThat(getOutcome(Strategy.TRUTHFUL).energyWh())
+        assertThat(getOutcome(Population.IDENTICAL_SILVER, Strategy.TRUTHFUL).energyWh())
                 .isCloseTo(NIGHT_COUNT * DEMAND_WH * 8 / 10, withinPercentage(2));
+    }
+
+    static Stream<Trial> listDetectableTrials() {
+        return Stream.of(Population.values())
+                .flatMap(population -> Stream.of(Strategy.values()).map(strategy -> new Trial(population, strategy)))
+                .filter(trial -> trial.strategy() != Strategy.TRUTHFUL)
+                .filter(trial -> trial.population() == Population.IDENTICAL_SILVER
+                        || !trial.strategy().imitatesLargerDemand());
     }
 
     /** The tolerances are one step of the queue and 0.1% of the price. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TRUTHFUL")
-    void strategyGainsNoEnergyAndNoMoney(Strategy strategy) {
-        Outcome truthful = getOutcome(Strategy.TRUTHFUL);
+    @MethodSource("listDetectableTrials")
+    void strategyGainsNoEnergyAndNoMoney(Trial trial) {
+        Outcome truthful = getOutcome(trial.population(), Strategy.TRUTHFUL);
+        Outcome outcome = getOutcome(trial.population(), trial.strategy());
 
-        assertThat(getOutcome(strategy).energyWh()).isLessThanOrEqualTo(truthful.energyWh() + SLOT_WH);
-        assertThat(getOutcome(strategy).price()).isGreaterThanOrEqualTo(truthful.price() * 999 / 1000);
+        assertThat(outcome.energyWh()).isLessThanOrEqualTo(truthful.energyWh() + SLOT_WH);
+        assertThat(outcome.price()).isGreaterThanOrEqualTo(truthful.price() * 999 / 1000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VARIED_SILVER", "VARIED_BRONZE"})
+    void largerRequestAmongVariedHomesGetsNoLargerShareOfIt(Population population) {
+        long truthfulWh = getOutcome(population, Strategy.TRUTHFUL).energyWh();
+
+        assertThat(getOutcome(population, Strategy.INFLATE_BY_SHORTFALL).energyWh())
+                .isBetween(truthfulWh, truthfulWh * 13 / 10);
+        assertThat(getOutcome(population, Strategy.INFLATE_TO_FEASIBLE).energyWh())
+                .isBetween(truthfulWh, truthfulWh * 2);
     }
 }
