@@ -131,11 +131,11 @@ final class DemoCommand extends ClusterAction {
 
                 Dashboard: %5$s
 
-                The vehicle %3$s is yours. To buy 30 kWh by 07:00, silver:
+                The vehicle %3$s is yours. To buy 30 kWh by 07:00, gold:
                   curl %1$s/v1/devices/%3$s/commands \\
                     -H 'Authorization: Bearer %2$s' -H 'Content-Type: application/json' \\
                     -d '{"sequence": 1, "action": "place", "orderId": "tonight", "side": "buy", "energyKwh": 30,
-                         "deadline": "%4$s", "maxPowerKw": 7, "serviceLevel": "silver"}'
+                         "deadline": "%4$s", "maxPowerKw": 7, "serviceLevel": "gold"}'
 
                 Press Ctrl-C to stop early.
                 """,

@@ -146,7 +146,7 @@ class ClusterCommandTest {
             throws IOException, InterruptedException {
         String body = """
                 {"sequence": 1, "action": "place", "orderId": "tonight", "side": "buy", "energyKwh": 30,
-                 "deadline": "%s", "maxPowerKw": 7, "serviceLevel": "silver"}""".formatted(deadline);
+                 "deadline": "%s", "maxPowerKw": 7, "serviceLevel": "gold"}""".formatted(deadline);
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(cluster.nodes().get(nodeIndex).httpUrl() + "/v1/devices/" + deviceId + "/commands"))
                 .header("Authorization", "Bearer " + cluster.operatorToken())

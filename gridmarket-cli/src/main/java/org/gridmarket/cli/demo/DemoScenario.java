@@ -7,10 +7,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.MarketParameters;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -70,10 +68,9 @@ public final class DemoScenario implements Scenario {
         return generated.getNetwork();
     }
 
-    /** Lets every order book ahead, so that fills appear at once and not at each slot's gate, hours later. */
     @Override
     public MarketParameters getParameters() {
-        return generated.getParameters().withValues(Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L));
+        return generated.getParameters();
     }
 
     @Override
