@@ -13,7 +13,7 @@ wait for a batch.
 - Entries are sized by measured apply time, not by count: 40 ms each and 120 ms in flight. A fixed count would be wrong
   for either cold or compiled code.
 - Each token has a queue, served by start-time fair queueing. A queue per stream would let a client raise its share by
-  opening streams. There is no rate limit, because one would refuse a herd that the shard can serve.
+  opening streams. The fixed rate limits lie above the design's herd, because a lower one would refuse a herd that the shard can serve.
 - A batch's outcome is a range of history positions, plus the few commands without a decision. Another thread reads the
   range back from the page cache. Live delivery, catch-up and slow readers thus share one path.
 

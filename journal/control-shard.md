@@ -52,3 +52,13 @@ restarted. One run each, on a heavily loaded machine.
 
 The 54 were fills after the scenario time of a cancel. At speed 300 the grace is 17 ms of real time, and the fleet's longest lag
 was 1,891 s of market time. In the case examined, the order and its cancel were both overdue when the fleet started.
+
+## Parameter changes
+
+One node used to send a change to every shard. That timed out at 969 shards, and a crash left it partial. The loader had a
+second path to avoid it.
+
+Each leader now compares its shard's parameters with its cached control state. If they differ, it reads the latest state from the
+control leader and logs those values. That read replaces a version number in each shard: without it, a new leader with an old cache would
+undo its predecessor's change. A shard refuses `Configure` from a client, because its leader would revert it. The loader calls
+`SetParameters`, and waits until the status lists no outdated shard. This is tested on six nodes, and was not run on 969.

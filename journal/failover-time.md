@@ -38,7 +38,7 @@ Seed 204, three nodes, `--moves`, seven faults of each kind. Median and worst wa
 The first column had twice the load average of the others, and its 12.12 s includes 7 s of backlog from the nodes' cold start.
 Since group 2, the check also starts the next fault only when no follower reports a lag.
 
-## Restarts on saturated nodes: not solved
+## Restarts on saturated nodes
 
 Repeated power loss on saturated one-core machines had caused a 90 s wait. To reproduce it, three nodes were pinned to one core,
 which other work also used, under `bench --devices 100000 --rate 2000`. One node got SIGKILL, a second 50 s later, and all three
@@ -55,8 +55,7 @@ full restart the nodes served in 22 to 27 s, and the rest of the wait was nine r
 
 No run had a violation. The other load varied too much to rank the rules. A core that is saturated by applying entries needs
 about as long to apply them again, and snapshots that may cost a tenth of that time came 70 to 130 s apart. At low priority no
-replica finished a second one. Untried: a smaller ratio, normal priority for an overdue snapshot, and, after a restart,
-letting each node replay only the shard that it leads first.
+replica finished a second one. [Catching up](catching-up.md) has the cause and the fix.
 
 ## Rejected, by argument
 

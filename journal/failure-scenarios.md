@@ -16,3 +16,29 @@ Kills now start only during the peak.
 On one shared core, a herd of 30,000 commands/s also got retry-after (11,499 attempts) and missed both time limits. In the two
 runs examined, decisions fell from about 13,000 to 4,000 a second for some six seconds after the herd. The cause is not known:
 the core was not isolated, and the client pauses a shard's whole pipeline after a refusal.
+
+## Review of the changed checks
+
+The reviewer was a model that had written none of them. The repairs were made before the next run.
+
+| Change | Finding | Repair |
+|---|---|---|
+| Retry-after only on one core | **Weaker**. It accepted 10 s of latency with no refusal, which was a defect of the product | Required whenever the herd's p99 passes 2 s. A further three-core case is beyond capacity |
+| 4 GiB | The right limit, but blind: a node touches its 2 GiB heap at the start | Also at most 512 MiB of heap after any collection |
+| Five normal seconds | **Weaker**. A relapse of any length passed | Two consecutive slow seconds restart the count |
+| Rounding of the prior | As strict as the reading allows. The audit's state hashes are the exact comparison. It passed with no kill or no history, though | Each evening needs a kill, each node must be killed, and the homes must have distinct histories |
+| The one-core rate, lowered from 4,500 to 2,500 | **Weaker**, and not listed above | Restored |
+
+The hot spot also compared only the shares served. Each fairness figure must now be within 2 points of the run without kills. The
+absolute targets need 14 evenings, which `tools/evaluate_allocation.py` runs without faults.
+
+## Retry-after
+
+A client's window of 32 batches held less than the 3 s that a shard would queue. The window is now 128 batches and the queue 1 s,
+which is also the herd's latency target. The retry delay fell from at most 1,250 to 650 ms, so that a client resumes before its queue
+is empty. The three were measured only together: a herd of 240,000 commands/s on three cores got 13,764 refusals, had no quote older than
+760 ms, and was normal after 7 s.
+
+The one-core case had failed for another reason. Its p99 was already 190 to 1,500 ms before the herd, with entries of 500 ms that had
+no commands. After the [followers' lag limit](order-path.md#priorities) and the cost of ticks and entries had changed, the same herd of 25,000 commands/s had a
+p99 of 122 ms.

@@ -191,3 +191,17 @@ Each run has 60 faults on seven nodes. Seeds 401 to 407 shared their cores with 
 
 In seed 401 a backup started while `overlapping` left the other cell without a leader. It gave up after 10 s, although it would
 have retried a restarted source for five minutes. It now waits as long for a leader, which `ClusterBackupTest` checks.
+
+## Expiry under faults
+
+With `--retention-seconds`, every claim that an event has expired is compared with the send time of the last command before it. The
+final reading pages through each device's retained events, and the replay may lack only rows before its stated time.
+
+| Seed | Result |
+|---|---|
+| 801 | **Failed** `RECOVERY`, on a defect in the [snapshot copy](catching-up.md#what-failed) |
+| 801, with that fixed | **Failed** `AUDIT` with 105 stale quotes. The audit was wrong: a log that starts at a snapshot has fills before its first tick, on quotes issued before it. Those versions are now valid for the log's first second, in its first term |
+| 801 to 803, with both fixed | Passed 112 faults and 276 moves |
+
+A planted tenth of the retention went unnoticed in its first run, in which nothing expired at all: 20 s at 2,000 commands/s
+gave too few snapshots. Its run now has 6,000 commands/s and kills leaders.

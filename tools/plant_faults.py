@@ -86,7 +86,7 @@ BUGS = {
         "replication.storage.RetentionPolicy",
         r"retention\.toMillis\(\)",
         r"\g<0> / 10",
-        "--nodes 3 --kinds close_connections --retention-seconds 60",
+        "--nodes 3 --kinds kill_leader --rate 6000 --retention-seconds 60",
         ("RETENTION",),
     ),
     "one-unit-money-error": PlantedBug(

@@ -1,0 +1,52 @@
+# Catching up after a restart
+
+## Problem
+
+With 1.3 million devices, a restarted node needed 100 s to lead again, and an empty one up to 204 s to be ready. Both applied
+entries on a cold JVM, in competition with the live load. A leader takes snapshots rarely, so its own restart had the longest
+replay. The library sends a snapshot only once the leader's log is compacted, and then sends that old one.
+
+## Options
+
+The rejected ones were ruled out by argument.
+
+| Option | Verdict |
+|---|---|
+| More frequent snapshots | They cost CPU all the time, stall a leader's clients, and do nothing for the entries missed while down |
+| A fresh snapshot from the leader, through the library | It stalls clients, and the library must first compact the log twice |
+| A fresh snapshot from the other follower, before Raft starts | Chosen. The follower decides, from the CPU time that it spent on the same entries |
+
+The price is that the replica acknowledges nothing during the copy. It therefore polls both peers, and gives up when either fails.
+
+Each replica cuts its archive at its own snapshots, so a transfer used to download the whole archive again, up to two weeks of
+entries. The importer now keeps its own files, and the reader skips the overlap.
+
+A whole cell has no running follower. Two other causes applied there:
+
+- Nine replicas replayed at equal priority, although clients wait for three. An elected replica now has normal priority.
+- A snapshot's cost included all apply time while it was written, and the next one waited for ten times that cost. A starved
+  snapshot thus postponed its successor almost for ever. Only the time above the entries' earlier mean counts now.
+
+## Results
+
+`tools/measure_recovery.py`, with the commands in [the manual](../docs/replication.md#catching-up). One run each, not alternated,
+on a shared machine. The old build is `7492a19`. No run had a violation or a failed command.
+
+| Until | Before, s | After, s |
+|---|---|---|
+| A node that was down 40 s leads | 90.8 | 26.7 |
+| A node with an empty disk leads | 35.5 | 27.6 |
+| Three nodes on one core all have leaders | 140.1 | 60.7 |
+
+The second row times only the shard that the node leads, so it does not reproduce the 204 s. Of the remaining 27 s, about 10 are the
+JVM's start, and the rest is the copy, the load and the cold apply. In the third run the replicas replayed from the first entry, so its
+gain comes from the priority; the corrected snapshot cost has a unit test and no measurement. The benchmark's p99 over the
+first two restarts was 147 ms before and 158 ms after, in runs of 330 and 230 s.
+
+## What failed
+
+The first version passed its tests and failed on the first fault of `fault-check --seed 801`. The follower's snapshot was ahead of the
+leader's next index. The library rejects an append from before the snapshot, so the leader stepped back and never advanced. The tests' entries
+had all fitted in one request. `RaftMessages.dropEntriesInSnapshot` now removes the covered entries, and the test has more than one request.
+
+The guess that low-priority snapshot threads had to be raised was not needed, and was not tried.
