@@ -342,16 +342,12 @@ public final class Clearing implements Allocator {
 
     /** Without an excess anywhere, a raised floor only answers an earlier request, and the two would alternate forever. */
     private boolean hasCurtailmentCause(int row, long limit) {
-        return hasExternalCause(row)
-                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
-                || getExposure(row) > limit;
-    }
-
-    /** Returns whether an ancestor has ordered a curtailment in the slot of {@code row}, or a descendant has an excess. */
-    private boolean hasExternalCause(int row) {
         int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
                 | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
-        return (terms & Signal.MANDATORY) != 0 || hasExcessBelow();
+        return (terms & Signal.MANDATORY) != 0
+                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
+                || hasExcessBelow()
+                || getExposure(row) > limit;
     }
 
     /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
@@ -366,8 +362,7 @@ public final class Clearing implements Allocator {
 
     private void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            // A loan of retained capacity is itself an excess. Loans that served only each other would never end.
-            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row) && hasExternalCause(row));
+            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
         }
     }
 
