@@ -56,10 +56,11 @@ final class Matcher {
         }
         long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
-        collectSlots(order, quoteVersion, advanceWh <= 0);
+        int exemptSlot = rationing ? preferences.findExemptSlot(order) : SlotPreferences.NO_SLOT;
+        collectSlots(order, quoteVersion, advanceWh <= 0 && exemptSlot == SlotPreferences.NO_SLOT);
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
-            boolean limited = isLimitedByAdvanceShare(order, slot);
+            boolean limited = slot != exemptSlot && isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot, rationing);
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
                 long unfilledWh = orders.getUnfilledWh(order);
@@ -70,7 +71,7 @@ final class Matcher {
                 }
             }
             if (limited && advanceWh <= 0) {
-                slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
+                slots.retainSlots(other -> other == exemptSlot || !isLimitedByAdvanceShare(order, other));
             }
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);

@@ -11,11 +11,22 @@ import org.gridmarket.core.time.Horizon;
 
 /** Moves an order toward the slots in which it displaces the least energy of other orders. */
 final class SlotPreferences {
+    static final int NO_SLOT = -1;
+
     /** A gold order that needs more than this share of its window at full power never yields a slot. */
     private static final int MAX_YIELDING_GOLD_DUTY_PERCENT = 66;
 
     /** On a first day that is expected to be short, an order yields a slot of which it covers less than this. */
     private static final int FIRST_DAY_MIN_COVERED_PERCENT = 70;
+
+    /**
+     * An order yields its last slot if it covers less than this and the slot before is short. The last slot's own
+     * scarcity is too low for that, because the orders that it turns away fill in earlier slots and never wait in it.
+     */
+    private static final int LAST_SLOT_MIN_COVERED_PERCENT = 35;
+
+    /** Below this scarcity, a part slot can deliver much more to some orders than to those that last waited in it. */
+    private static final int MAX_UNCONTESTED_SCARCITY_PERCENT = 50;
 
     private final Book book;
     private final OrderTable orders;
@@ -70,16 +81,42 @@ final class SlotPreferences {
         if (book.maker.getRentLevel(row) == RentLadder.TOP_LEVEL) {
             return true;
         }
+        if (endsEarly
+                && computeCoveredPercent(order, slot) < LAST_SLOT_MIN_COVERED_PERCENT
+                && getScarcityPercent(row - Horizon.ROWS_PER_SLOT) > 0) {
+            return true;
+        }
         if (!book.offers.isLimitedByAdvanceShare(row)) {
             return false;
         }
-        int scarcityPercent = book.shortages.getScarcityPercent(book.shortages.toDayRow(row));
+        int scarcityPercent = getScarcityPercent(row);
         if (scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY) {
             scarcityPercent = book.rationing.expectsFirstDayShortage(orders.getDirection(order))
                     ? FIRST_DAY_MIN_COVERED_PERCENT
                     : 0;
         }
         return computeCoveredPercent(order, slot) < scarcityPercent;
+    }
+
+    private int getScarcityPercent(int row) {
+        return book.shortages.getScarcityPercent(book.shortages.toDayRow(row));
+    }
+
+    /**
+     * Returns the slot that the order may book beyond its advance share, or {@link #NO_SLOT}. An order that is served at a
+     * gate would otherwise fill in the scarce slots, and leave its last part slot idle.
+     */
+    int findExemptSlot(int order) {
+        int slot = book.getEndSlot(order) - 1;
+        if (orders.getDeadline(order) >= horizon.getEndSecond(slot)
+                || !horizon.hasReachedGate(book.getFirstSlot(order))) {
+            return NO_SLOT;
+        }
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        boolean exempt = book.offers.isLimitedByAdvanceShare(row)
+                && book.offers.isOpenTo(row, orders.getLevel(order))
+                && getScarcityPercent(row) < MAX_UNCONTESTED_SCARCITY_PERCENT;
+        return exempt ? slot : NO_SLOT;
     }
 
     /** Returns the order's rank in {@code slot}. Orders that yield it rank below others, by the share that they cover. */

@@ -75,6 +75,50 @@ class SlotPreferencesTest {
                 .isEqualTo(expectedToYield);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 0", "11, 1100"})
+    void orderYieldsAShortLastSlotAfterAScarceOne(int coveredMinutes, long expectedWh) {
+        TestGrid grid = createFeederAfterShortage(30);
+        long lastSlotMillis = toSlotMillis(NEXT_SHORT_SLOT + 1);
+
+        grid.place(
+                "c",
+                buy(10_000)
+                        .withPower(LIMIT_WATTS)
+                        .withWindow(
+                                toSlotMillis(NEXT_SHORT_SLOT - 1), lastSlotMillis + coveredMinutes * MINUTE_MILLIS));
+
+        assertThat(sumFilledWh(grid, "c", lastSlotMillis)).isEqualTo(expectedWh);
+    }
+
+    @Test
+    void deferredOrderBooksItsLastPartSlotOnceItsWindowReachesTheGate() {
+        TestGrid grid = GridBuilder.describeFeeder(LIMIT_WATTS)
+                .useDefaultPolicy()
+                .set(Parameter.COLD_START_PRESSURE_PERMILLE, 0)
+                .build();
+        grid.setPrice("feeder", 4, ENERGY_PRICE - 1000);
+        grid.place(
+                "a",
+                buy(300).withPower(1000)
+                        .withLevel(ServiceLevel.BRONZE)
+                        .withWindow(toSlotMillis(1), toSlotMillis(4) + 24 * MINUTE_MILLIS));
+        grid.runPriceRounds();
+        assertThat(grid.getLastEvent("a").filledWh()).isZero();
+
+        grid.advanceTo(toSlotMillis(1));
+
+        assertThat(sumFilledWh(grid, "a", toSlotMillis(4))).isEqualTo(300);
+    }
+
+    private static long sumFilledWh(TestGrid grid, String deviceId, long startMillis) {
+        return grid.listEvents(deviceId).stream()
+                .flatMap(event -> event.changes().stream())
+                .filter(change -> change.startMillis() == startMillis)
+                .mapToLong(RecordedEvent.Change::energyWh)
+                .sum();
+    }
+
     @Test
     void yieldedSlotGoesToTheEarliestStartAtTheGate() {
         TestGrid grid = GridBuilder.describeFeeder(0).build();
