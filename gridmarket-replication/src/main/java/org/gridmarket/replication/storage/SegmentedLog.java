@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedLog implements Closeable {
     /** Raft asks for the term of the latest records with every message, so they are kept in memory. */
-    private static final int CACHED_RECORD_COUNT = 4;
+    private static final int CACHED_RECORD_COUNT = 16;
 
     private final Path directory;
     private final long segmentBytes;
