@@ -2,8 +2,8 @@ package org.gridmarket.server.history;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.replication.storage.DirectFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,8 @@ public final class History implements Closeable {
     private final long segmentBytes;
     private final NavigableMap<Long, Path> filesByStartPosition = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Segment> compactedByStartPosition = new ConcurrentSkipListMap<>();
-    private @Nullable FileChannel activeChannel;
+    private boolean outputBypassesCache;
+    private volatile @Nullable OutputStream activeOutput;
     private volatile long retainedPosition;
     private volatile long endPosition;
     private volatile boolean closed;
@@ -96,6 +98,12 @@ public final class History implements Closeable {
 
     /** Writes the records of one log entry. They share a segment, so all replicas have the same segments. */
     public void append(RecordBuffer records) throws IOException {
+        append(records, /* bypassesCache= */ false);
+    }
+
+    /** With {@code bypassesCache}, the records cost less CPU to write and more to read, and reach the file by {@link #flush}. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    public void append(RecordBuffer records, boolean bypassesCache) throws IOException {
         if (records.getStartPosition() != endPosition) {
             throw new IOException("history " + directory + " ends at position " + endPosition
                     + ", but the next record has position " + records.getStartPosition());
@@ -104,14 +112,19 @@ public final class History implements Closeable {
         if (!bytes.hasRemaining()) {
             return;
         }
-        FileChannel channel = openActiveSegment();
-        while (bytes.hasRemaining()) {
-            channel.write(bytes);
-        }
+        openActiveSegment(bypassesCache).write(bytes.array(), 0, bytes.limit());
         endPosition = records.getEndPosition();
     }
 
-    private FileChannel openActiveSegment() throws IOException {
+    /** Makes the files hold every record appended so far. Any thread may call it. */
+    public void flush() throws IOException {
+        OutputStream output = activeOutput;
+        if (output != null) {
+            output.flush();
+        }
+    }
+
+    private OutputStream openActiveSegment(boolean bypassesCache) throws IOException {
         if (filesByStartPosition.isEmpty() || endPosition - filesByStartPosition.lastKey() >= segmentBytes) {
             closeActiveSegment();
             String name = formatPosition(endPosition) + SUFFIX;
@@ -119,10 +132,17 @@ public final class History implements Closeable {
                     endPosition,
                     Files.createFile(Files.createDirectories(directory).resolve(name)));
         }
-        if (activeChannel == null) {
-            activeChannel = FileChannel.open(filesByStartPosition.lastEntry().getValue(), StandardOpenOption.APPEND);
+        OutputStream output = activeOutput;
+        if (output == null || bypassesCache != outputBypassesCache) {
+            closeActiveSegment();
+            Path file = filesByStartPosition.lastEntry().getValue();
+            output = bypassesCache
+                    ? DirectFiles.appendToFile(file)
+                    : Files.newOutputStream(file, StandardOpenOption.APPEND);
+            activeOutput = output;
+            outputBypassesCache = bypassesCache;
         }
-        return activeChannel;
+        return output;
     }
 
     public long getEndPosition() {
@@ -200,9 +220,9 @@ public final class History implements Closeable {
     }
 
     private void closeActiveSegment() throws IOException {
-        if (activeChannel != null) {
-            activeChannel.close();
-            activeChannel = null;
+        if (activeOutput != null) {
+            activeOutput.close();
+            activeOutput = null;
         }
     }
 }

@@ -66,6 +66,7 @@ final class SnapshotWriter implements SnapshotTask {
             }
             throw exception;
         }
+        state.getHistory().flush();
         for (History.Segment segment : segments) {
             sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
         }
