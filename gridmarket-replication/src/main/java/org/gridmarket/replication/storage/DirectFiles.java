@@ -35,12 +35,8 @@ public final class DirectFiles {
 
     /** Creates or replaces {@code file}. The stream is buffered: the file is complete, but not fsynced, once it is closed. */
     public static OutputStream createFile(Path file) throws IOException {
-        return appendToFile(Files.write(file, new byte[0]));
-    }
-
-    /** Like {@link #createFile}, for an existing file. */
-    public static OutputStream appendToFile(Path file) throws IOException {
-        return new AlignedOutput(file, Files.size(file));
+        return new AlignedOutput(openChannel(
+                file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE));
     }
 
     /** Returns the CRC32C of the first {@code lengthBytes} of {@code file}. */
@@ -83,27 +79,13 @@ public final class DirectFiles {
                 : ByteBuffer.allocateDirect(BUFFER_BYTES + ALIGNMENT_BYTES - 1).alignedSlice(ALIGNMENT_BYTES);
     }
 
-    /** Writes whole blocks directly, and partial ones through the cache, so that the file never holds padding. */
     private static final class AlignedOutput extends OutputStream {
-        private final FileChannel directChannel;
-        private final FileChannel cachedChannel;
-        /** Mirrors the file from {@link #bufferOffset}, which is aligned. Only the bytes after the file's end are set. */
+        private final FileChannel channel;
         private final ByteBuffer buffer = acquireBuffer();
-
-        private long bufferOffset;
-        private long fileBytes;
         private boolean closed;
 
-        AlignedOutput(Path file, long fileBytes) throws IOException {
-            this.fileBytes = fileBytes;
-            this.directChannel = openChannel(file, StandardOpenOption.WRITE);
-            try {
-                this.cachedChannel = FileChannel.open(file, StandardOpenOption.WRITE);
-            } catch (IOException e) {
-                directChannel.close();
-                throw e;
-            }
-            resetBuffer();
+        AlignedOutput(FileChannel channel) {
+            this.channel = channel;
         }
 
         @Override
@@ -126,38 +108,26 @@ public final class DirectFiles {
             }
         }
 
-        @Override
-        public synchronized void flush() throws IOException {
-            if (!closed) {
-                writeBuffer();
-            }
-        }
-
         private void writeBuffer() throws IOException {
-            int end = buffer.position();
-            for (int start = (int) (fileBytes - bufferOffset); start < end; start = (int) (fileBytes - bufferOffset)) {
-                int blockBytes = Math.min(end - start, ALIGNMENT_BYTES - start % ALIGNMENT_BYTES);
-                fileBytes += blockBytes < ALIGNMENT_BYTES
-                        ? cachedChannel.write(buffer.slice(start, blockBytes), fileBytes)
-                        : directChannel.write(buffer.slice(start, end - start - end % ALIGNMENT_BYTES), fileBytes);
+            ByteBuffer content = buffer.duplicate().flip();
+            while (content.hasRemaining()) {
+                channel.write(content);
             }
-            resetBuffer();
+            buffer.clear();
         }
 
-        private void resetBuffer() {
-            buffer.position((int) (fileBytes % ALIGNMENT_BYTES));
-            bufferOffset = fileBytes - buffer.position();
-        }
-
+        /** Pads the last block, and then truncates the padding. */
         @Override
         public synchronized void close() throws IOException {
             if (closed) {
                 return;
             }
             closed = true;
-            try (directChannel;
-                    cachedChannel) {
+            try (channel) {
+                long lengthBytes = channel.position() + buffer.position();
+                buffer.put(new byte[Math.floorMod(-buffer.position(), ALIGNMENT_BYTES)]);
                 writeBuffer();
+                channel.truncate(lengthBytes);
             } finally {
                 POOLED_BUFFERS.offer(buffer);
             }

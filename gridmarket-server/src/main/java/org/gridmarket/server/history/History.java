@@ -2,8 +2,8 @@ package org.gridmarket.server.history;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.gridmarket.replication.storage.DirectFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,7 @@ public final class History implements Closeable {
     private final long segmentBytes;
     private final NavigableMap<Long, Path> filesByStartPosition = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Segment> compactedByStartPosition = new ConcurrentSkipListMap<>();
-    private boolean outputBypassesCache;
-    private volatile @Nullable OutputStream activeOutput;
+    private @Nullable FileChannel activeChannel;
     private volatile long retainedPosition;
     private volatile long endPosition;
     private volatile boolean closed;
@@ -98,12 +96,6 @@ public final class History implements Closeable {
 
     /** Writes the records of one log entry. They share a segment, so all replicas have the same segments. */
     public void append(RecordBuffer records) throws IOException {
-        append(records, /* bypassesCache= */ false);
-    }
-
-    /** With {@code bypassesCache}, the records cost less CPU to write and more to read, and reach the file by {@link #flush}. */
-    @SuppressWarnings("ByteBufferBackingArray")
-    public void append(RecordBuffer records, boolean bypassesCache) throws IOException {
         if (records.getStartPosition() != endPosition) {
             throw new IOException("history " + directory + " ends at position " + endPosition
                     + ", but the next record has position " + records.getStartPosition());
@@ -112,19 +104,14 @@ public final class History implements Closeable {
         if (!bytes.hasRemaining()) {
             return;
         }
-        openActiveSegment(bypassesCache).write(bytes.array(), 0, bytes.limit());
+        FileChannel channel = openActiveSegment();
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
+        }
         endPosition = records.getEndPosition();
     }
 
-    /** Makes the files hold every record appended so far. Any thread may call it. */
-    public void flush() throws IOException {
-        OutputStream output = activeOutput;
-        if (output != null) {
-            output.flush();
-        }
-    }
-
-    private OutputStream openActiveSegment(boolean bypassesCache) throws IOException {
+    private FileChannel openActiveSegment() throws IOException {
         if (filesByStartPosition.isEmpty() || endPosition - filesByStartPosition.lastKey() >= segmentBytes) {
             closeActiveSegment();
             String name = formatPosition(endPosition) + SUFFIX;
@@ -132,17 +119,10 @@ public final class History implements Closeable {
                     endPosition,
                     Files.createFile(Files.createDirectories(directory).resolve(name)));
         }
-        OutputStream output = activeOutput;
-        if (output == null || bypassesCache != outputBypassesCache) {
-            closeActiveSegment();
-            Path file = filesByStartPosition.lastEntry().getValue();
-            output = bypassesCache
-                    ? DirectFiles.appendToFile(file)
-                    : Files.newOutputStream(file, StandardOpenOption.APPEND);
-            activeOutput = output;
-            outputBypassesCache = bypassesCache;
+        if (activeChannel == null) {
+            activeChannel = FileChannel.open(filesByStartPosition.lastEntry().getValue(), StandardOpenOption.APPEND);
         }
-        return output;
+        return activeChannel;
     }
 
     public long getEndPosition() {
@@ -220,9 +200,9 @@ public final class History implements Closeable {
     }
 
     private void closeActiveSegment() throws IOException {
-        if (activeOutput != null) {
-            activeOutput.close();
-            activeOutput = null;
+        if (activeChannel != null) {
+            activeChannel.close();
+            activeChannel = null;
         }
     }
 }

@@ -163,7 +163,6 @@ public final class HistoryReader implements Closeable {
     }
 
     private void readWindow(Path file, long fileOffset, long position, int length) throws IOException {
-        history.flush();
         if (channel == null || !file.equals(channelFile)) {
             close();
             channel = FileChannel.open(file);

@@ -254,9 +254,7 @@ public final class ShardReplica {
         /** An exception from here makes the log restore the last snapshot and apply the entries after it again. */
         private EntryOutcome applyOrRecordFailure(long index, long term, LogEntry entry) throws IOException {
             try {
-                // Nobody reads a follower's history.
-                Objects.requireNonNull(state).setHistoryBypassesCache(leader == null && prefersBatchedApply());
-                return state.apply(index, term, entry);
+                return Objects.requireNonNull(state).apply(index, term, entry);
             } catch (EngineFailureException exception) {
                 LOGGER.error("Shard {} rebuilds its state without the input that failed", shardId, exception);
                 skippedInputs.add(exception.getInput());

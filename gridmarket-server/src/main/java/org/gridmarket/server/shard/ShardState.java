@@ -21,7 +21,6 @@ public final class ShardState {
     private final DeviceHistory deviceHistory;
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
-    private volatile boolean historyBypassesCache;
     private volatile MarketParameters parameters;
 
     ShardState(EntryApplier applier, History history) {
@@ -72,10 +71,6 @@ public final class ShardState {
         }
     }
 
-    void setHistoryBypassesCache(boolean bypassesCache) {
-        historyBypassesCache = bypassesCache;
-    }
-
     /** Applies an entry and stores its events. If that fails, the state is discarded before anyone can read it. */
     EntryOutcome apply(long index, long term, LogEntry entry) throws IOException {
         lock.lock();
@@ -83,7 +78,7 @@ public final class ShardState {
             EntryApplier current = requireApplier();
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
-            history.append(outcome.records(), historyBypassesCache);
+            history.append(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
             }

@@ -66,7 +66,6 @@ final class SnapshotWriter implements SnapshotTask {
             }
             throw exception;
         }
-        state.getHistory().flush();
         for (History.Segment segment : segments) {
             sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
         }

@@ -38,13 +38,7 @@ class HistoryTest {
                             records.append(RecordKind.EVENT, previousPosition, payload, payload.length),
                             ByteBuffer.wrap(payload));
                     if (index % 10 == 0) {
-                        history.append(records, /* bypassesCache= */ index % 70 > 10);
-                        if (index % 40 == 0) {
-                            try (HistoryReader reader = HistoryReader.createSequential(history)) {
-                                assertThat(copyPayload(reader, payloadsByPosition.lastKey()))
-                                        .isEqualTo(ByteBuffer.wrap(payload));
-                            }
-                        }
+                        history.append(records);
                         records.advance();
                     }
                 }
