@@ -56,6 +56,9 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // Commands wait mostly for TLB misses. The first touch of a huge page must not fall into a collection.
             "-XX:+UseTransparentHugePages",
             "-XX:+AlwaysPreTouch",
+            // The heap grows inside a full collection, at up to 4 ms per MiB, so it should grow late and in small
+            // steps.
+            "-XX:MinHeapFreeRatio=20",
             // Maps Java's priorities to nice values, so that followers, snapshots and the compiler yield to leaders.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:JavaPriority1_To_OSPriority=15",

@@ -13,6 +13,9 @@ import org.gridmarket.core.market.MarketShard;
 final class BatchingPolicy {
     static final long MIN_LOADED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** The interval of a saturated node. It leaves a p99 of about 80 ms. */
+    private static final long SATURATED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(55);
+
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
     private static final int IN_FLIGHT_BUDGET_COUNT = 3;
@@ -26,9 +29,10 @@ final class BatchingPolicy {
     private static final double COST_DECAY = 0.8;
     private static final double LATENCY_DECAY = 0.95;
     private static final int INTERVAL_TO_LATENCY_RATIO = 2;
-    // Between these utilizations the interval grows to its maximum. They exclude the kernel's network and disk threads.
+    // Between these utilizations the interval grows to that of a saturated node. They exclude the kernel's network and
+    // disk threads.
     private static final double LOW_CPU_UTILIZATION = 0.5;
-    private static final double HIGH_CPU_UTILIZATION = 0.75;
+    private static final double HIGH_CPU_UTILIZATION = 0.8;
 
     private double cpuUtilization;
     private double meanLatencyNanos;
@@ -83,10 +87,10 @@ final class BatchingPolicy {
 
     private long getLoadedIntervalNanos() {
         double cpuPressure = (cpuUtilization - LOW_CPU_UTILIZATION) / (HIGH_CPU_UTILIZATION - LOW_CPU_UTILIZATION);
-        double intervalNanos = Math.max(
-                INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos,
-                MIN_LOADED_INTERVAL_NANOS + cpuPressure * (MAX_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS));
-        return Math.max(MIN_LOADED_INTERVAL_NANOS, Math.min(MAX_INTERVAL_NANOS, (long) intervalNanos));
+        double forCpuNanos = MIN_LOADED_INTERVAL_NANOS
+                + Math.min(1, cpuPressure) * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
+        double forCommitsNanos = Math.min(MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos);
+        return Math.max(MIN_LOADED_INTERVAL_NANOS, (long) Math.max(forCpuNanos, forCommitsNanos));
     }
 
     /** Returns how far an entry may be early or late, in order to leave just as a client's batch arrives. */

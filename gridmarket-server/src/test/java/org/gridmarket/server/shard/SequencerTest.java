@@ -83,7 +83,7 @@ class SequencerTest {
         log.cpuUtilization = 0.9;
         runLoad(10_000, 4);
 
-        assertThat(log.entryCount).isBetween(250, 400);
+        assertThat(log.entryCount).isBetween(180, 300);
     }
 
     @Test
