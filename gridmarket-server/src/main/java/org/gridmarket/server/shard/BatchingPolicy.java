@@ -89,7 +89,7 @@ final class BatchingPolicy {
         double cpuPressure = (cpuUtilization - LOW_CPU_UTILIZATION) / (HIGH_CPU_UTILIZATION - LOW_CPU_UTILIZATION);
         double forCpuNanos = MIN_LOADED_INTERVAL_NANOS
                 + Math.min(1, cpuPressure) * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
-        double forCommitsNanos = Math.min(MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos);
+        double forCommitsNanos = Math.min((double) MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos);
         return Math.max(MIN_LOADED_INTERVAL_NANOS, (long) Math.max(forCpuNanos, forCommitsNanos));
     }
 
