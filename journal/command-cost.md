@@ -33,6 +33,24 @@ The first two together, on an idle machine and alternating `f6009f8` with `1499d
 [cheaper ticks](queue-scans.md) and the [order path](order-path.md) of that commit, three pinned nodes offered 120,000 commands/s decided 114,000 to
 120,000, against 64,000 to 72,000. The third change is within the noise.
 
+## Paired runs
+
+Two JVMs pinned to one core share its noise, so their ratio repeats to 1 or 2% on a busy machine. With 600,000 devices at 100,000 commands/s:
+
+| Change | CPU per command, relative |
+|---|---|
+| Prefetch long ids, three lines of a schedule, and all released slots together (kept) | 0.98 |
+| Split a slot into segments only when the order takes it (kept) | 0.93 |
+| A prefetch window of 12 | 1.01 |
+| Constant row widths in the order and slot tables | 1.00 |
+| Loops in place of `System.arraycopy` for schedules | 1.00 |
+| No prefetch of a feeder's objects | 1.10 |
+| Refreshing each traded slot twice, as a probe of its cost | 1.03 |
+| The JVM's default inlining limits, not a node's | 0.98 |
+| JDK 25, with or without compact headers | 1.04 |
+
+Removing instructions gains nothing. What remains appears to be cache misses and mispredicted branches, spread over dozens of methods.
+
 ## Wrong guesses
 
 - That one pass could walk a feeder's whole object tree, because its loads are independent between commands. It ran at about 90 ns a

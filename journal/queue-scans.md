@@ -75,8 +75,41 @@ On twelve machines the probe's p99 was 6 to 12 s. The same probe against one sha
 Each of the two changes in the first row was expected to be the fix. Ticks cost no more afterwards. The tail after load remains; the
 likely cause is a step that waits behind routine scans.
 
+## The gate and the slot close
+
+A 30-minute run stalled for seconds at the gate. I expected the fills to be the cost. A trace of every tick for one shard of 333,000 devices, at
+3,333 commands/s, showed that they were not: curves were 61%. A feeder that had sold above a lowered target rebuilt its curves at once and outside the
+budget, and one clearing of a large substation did that to dozens of feeders. Single runs on a busy machine, each on top of the last:
+
+| Change | Longest pause at the gate, ms | Ticks at the gate, % of a core | Slot close, ms |
+|---|---|---|---|
+| Before | 111 | 10.6 | 296 |
+| Scans run in ten phases between ticks; reviews spread over 60 s, not 12 | 104 | 8.7 | 285 |
+| Recalled sales are reported without a scan; a home's bookings load only the slots needed; denials accrue in the last review | 11 | 5.2 | 175 |
+| Demand caps and ended ids wait for the next review; twice the budget | 37 | 8.1 | 110 |
+
+## Taking turns
+
+The first budget of that design was too small, and the speed looked better for it. At 50,000 commands/s, freed headroom waited for a scan. Firm
+energy after 60 s, as a share of the earlier code's:
+
+| Budget for the queue and the curves, per market and second | Firm, % | Ticks, % of a core |
+|---|---|---|
+| The earlier code | 100 | 5.6 to 6.1 |
+| 200 and 200, with a rank costing 3 | 93.1 | 5.4 |
+| 2,000 and 2,000, the same | 100.6 | 15.3 |
+| 400 and 400, with a rank costing 1 | 98.6 | 7.7 |
+| 400 and 100 | 96.3 | 6.4 |
+| 400 and 240, and a wait between a feeder's scans that grows while the budget runs out | 100.6 | 5.9 |
+| 320 and 200 with that wait (chosen) | 100.2 | 5.1 |
+
+A random start gives every feeder the same chance, but Poisson gaps, and so twice the mean wait of a rotation. Shifting a stale curve by
+the sales, clearing drifted rows twice as often, and three stricter definitions of "prompt" each changed firm energy by under 0.4%.
+
+The sibling probe then took 3.4 s under load, and its fills came in a geometric series. It was not the budget. A parent shared each tick's releases between
+the child that had recalled them and that tick's new requests. Granting before clearing made the slowest of 100 probes 0.75 s, with or without load.
+
 ## Not tried
 
 - Keep queued demand per slot incrementally. Ranked slots and limit prices would still need a scan.
-- Close slots over several ticks. All markets close in one entry, which took 0.46 s for a million devices.
-- Limit the fills of one pass. The budget counts orders read, and the gate still stalls a virtual machine for up to 2.4 s.
+- Cache ranks. In a herd, half the homes change between two scans of their feeder.

@@ -111,4 +111,21 @@ class AllowanceTest {
         assertThat(grid.getSettledRows()).hasSize(30 / slotMinutes);
         grid.finishAudit();
     }
+
+    @Test
+    void laterRequestsDoNotDiluteAnEarlierGrant() {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, 200_000);
+        for (int index = 0; index < 40; index++) {
+            builder.addNode("feeder-" + index, "gsp", 10_000).addDevices("feeder-" + index, "device-" + index);
+        }
+        TestGrid grid = builder.build();
+
+        for (int index = 0; index < 10; index++) {
+            grid.place("device-" + index, buy(5000));
+            grid.runTicks(1);
+            if (index >= 2) {
+                assertThat(grid.getFlowWatts("feeder-" + (index - 2), 1)).isEqualTo(10_000);
+            }
+        }
+    }
 }

@@ -120,4 +120,27 @@ class PricingTest {
                 .extracting(RecordedEvent::status)
                 .containsExactly(OrderStatus.FILLED, OrderStatus.QUEUED);
     }
+
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void newEnergyPriceReachesEveryQuoteAndStaysInsideTheCap(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000)
+                .set(Parameter.MAX_CURVE_RENT, 1000)
+                .set(Parameter.PRICE_CAP, 20_000)
+                .assignShards(shardCount)
+                .build();
+        grid.place("a", buy(50_000));
+
+        for (int energyPrice : new int[] {12_000, 19_500, 19_800, 7000}) {
+            grid.setPrice("gsp", 1, energyPrice);
+            grid.runPriceRounds();
+
+            assertThat(grid.getQuote("gsp").slots().get(1).price()).isEqualTo(energyPrice);
+            assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(Math.min(energyPrice + 1000, 20_000));
+            assertThat(grid.listMarketIds())
+                    .extracting(
+                            marketId -> grid.getQuote(marketId).slots().get(1).energyPrice())
+                    .containsOnly(energyPrice);
+        }
+    }
 }
