@@ -7,7 +7,7 @@ past a deadband. A missed wake-up breaks no limit and throws nothing, so an audi
 checks had to cover progress as well as safety, and to survive changes to the engine's internals and rationing policy.
 
 All tests therefore drive `MarketShard` and read events and `ShardQueries`. They are in `gridmarket-core/src/test`, and
-`fixture/Invariant` names the ten properties. Every figure below is a count on virtual time.
+`fixture/Invariant` names the properties. Every figure below is a count on virtual time.
 
 ## Options
 
@@ -117,8 +117,63 @@ with no excess left, each request for headroom still ordered a cut that raised t
 curtails only while some market has an excess.
 
 On d9a25a1, the fresh seeds 1,000,001 to 1,100,000 had no safety violation, and two ended with no safe step. Seed 1022386
-**failed** and is open. Ahead of the gate, a cancelled buy was released in shrinking steps (167, 35, 8 and 2 W) and kept its last
-1 W, while a sibling held 2,321 W unused. The likely cause is that the parent shares that headroom in proportion, and rounds down.
+**failed**, and so did four of seeds 1 to 100,000.
+
+### The last five in 200,000
+
+Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that failed before its fix.
+
+| # | Seeds | Bug | Fix |
+|---|---|---|---|
+| 30 | 23150, 57998 | Retained capacity was remembered from the last fall. A pending forecast masked a rise, and any confirmation erased it | Compute it from the unconfirmed changes |
+| 31 | 23317 | A mandatory target left part-slot fills 1 W too little room, so turns of 1 W only moved the excess around | A deadlock's headroom counts the target |
+| 32 | 77356 | A deadlock ended when positions fell, before the releases. The feeders refilled, every two ticks | Once it is signalled, count allowances |
+| 33 | 1022386 | The deadband hid the end of a release. Its 3 kW stayed in the top band, and a real 1 W release got a share of zero. Rounding had been the wrong suspect | Report the end like the start |
+| 34 | Harder workload | An ancestor had reserved a forecast that a descendant could not confirm, and so could not lend to the curtailment in its way | Return a reservation that is unused for 5 s |
+
+The harder workload is an uncommitted variant with at least five nodes, 12% of limits at zero and the rest up to 20 kW.
+
+A parent sees only the range of a child's forecast, not which end is effective. Three designs told it:
+
+| Design | Result |
+|---|---|
+| Send the total by which the range has narrowed, and record the capacity at each confirmation | 57998 still stalled: confirming one version recorded a later one |
+| The same, with the unreserved widening kept for each child | All five passed. Four of 120,000 harder seeds failed, at least two from bug 34 |
+| Send the pending part, with the last reservation used | Chosen. A parent keeps no state for it, and returning a reservation is one increment |
+
+**One stall is open.** In another of those four, the root lent retained capacity in both directions. Each loan was an excess
+that ordered a cut, which needed the next loan, so a netted pair was curtailed about 4 W at a time for no remaining cause. No limit was
+broken. Two fixes made things worse and were reverted:
+
+| Lend only while | Harder seeds that failed | Why |
+|---|---|---|
+| A descendant has an excess | 7 of about 20,000 | An ancestor's loan stopped at the next parent |
+| That, or an ancestor has ordered a cut | 2 of about 60,000 | A small loan that was still out limited every later turn to its size |
+
+Signals would have to tell a loan's excess from an operator's.
+
+### Second review of the progress check
+
+The reviewer was a model that had written neither the check nor [its first repair](fault-checks.md#review-of-the-rejoin-test-and-the-progress-check).
+The check is **not** as strict as its first version (336fcd0), which demanded everything within 60 s.
+
+| Finding | Action |
+|---|---|
+| Looser than at first: a longer timeout below a 500 W step, and none at 0 W | Kept. The first version demanded what no safe engine can do |
+| Looser: a node with no headroom excused an excess anywhere in the tree | It now excuses a slot only if the excess is in its own subtree. It then still excuses every pending change |
+| Looser: ahead of the gate, a release may wait beside the deadbands' headroom | Kept, since the rules allow it. Without it, 30,000 seeds passed, and 1 of 40,000 harder ones failed by 166 W |
+| Weak from the start: it passed at the first instant without a violation, which a cycle like bug 32 can reach | All invariants must hold for 3 s, with no curtailment |
+| Weak from the start: it took each market's own capacity, so a market that understated it had no idle headroom | With nothing pending, the capacities of future slots must equal the model's |
+| Weak from the start: the cut-off check stopped waiting after 100,000 events, silently | That fails |
+| Not checked: queued orders ahead of the gate, and releases after an amendment | Unchanged |
+
+The same model read three commits that had had no second reader. It ran nothing for them.
+
+| Commit | Finding |
+|---|---|
+| b856eda, serve the queue after a grant | No wrong answer, but it came with no test. Exempting reviews from the scan budget left their work in a tick bounded only by the number of markets |
+| cb7a119, the loader sends the parameters | Sound. They are the first operation on each shard, and a resumed load sends them again |
+| 18a4a3a, delete a failed backup | It covered exceptions only. A killed command still left a partial backup, and a failing one could delete a concurrent backup to the same path |
 
 ### What no engine can do
 

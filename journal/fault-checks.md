@@ -120,6 +120,8 @@ had no safe step. **Four failed**, each with a change that stays pending:
 | 23317, 77356 | Failed too | An excess of 2 W and of 240 W at the root |
 | 23150, 57998 | Passed | A node's capacity rose while a pending forecast held it below zero, so it retained nothing for that forecast's curtailment |
 
+All four have since been [fixed](deterministic-simulation.md#the-last-five-in-200000).
+
 ## A planted bug that went unnoticed
 
 At `78bc48a`, ten cuts did not reveal the regrant before release. The workload saturated every slot that it touched, so a cut-off
