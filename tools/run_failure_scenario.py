@@ -124,7 +124,7 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
     later_millis = [millis for second, millis in sorted(p99_millis.items()) if second >= HERD_END_SECOND]
     recovery_seconds = count_recovery_seconds(later_millis)
     heap_mib = read_retained_heap_mib(data_directory)
-    is_overloaded = shares_core or herd_p99_millis > OVERLOAD_P99_MILLIS
+    is_overloaded = herd_p99_millis > OVERLOAD_P99_MILLIS
     checks = {
         f"latency was normal after {recovery_seconds} s": recovery_seconds <= MAX_RECOVERY_SECONDS,
         f"a node used {memory_mib} MiB": 0 < memory_mib <= MAX_NODE_MEMORY_MIB,
@@ -153,6 +153,8 @@ def run_herding(options: argparse.Namespace, failures: list[str]) -> None:
     rows = [measure_herd(options, rate, False, failures) for rate in options.rates]
     rows.append(measure_herd(options, options.one_core_rate, True, failures))
     print_table("Herding", rows)
+    if all(row["Retry-after"] == "0" for row in rows):
+        failures.append("no herd was beyond capacity; raise --rates")
 
 
 def wait_until(condition: Callable[[], bool], description: str, timeout_seconds: int = TIMEOUT_SECONDS) -> None:
@@ -368,7 +370,7 @@ def parse_options() -> argparse.Namespace:
     scenarios = parser.add_subparsers(required=True)
     herding = scenarios.add_parser("herding")
     herding.set_defaults(run_scenario=run_herding)
-    herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000, 24_000], help="the base commands/s")
+    herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000, 32_000], help="the base commands/s")
     herding.add_argument("--one-core-rate", type=int, default=4500, help="the same, for nodes that share one core")
     herding.add_argument("--first-core", type=int, default=0, help="passed to bench")
     hot_spot = scenarios.add_parser("hot-spot")

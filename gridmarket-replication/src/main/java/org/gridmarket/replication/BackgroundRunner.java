@@ -36,7 +36,7 @@ public final class BackgroundRunner {
     }
 
     /** Returns the CPU time of the calling thread and of the tasks that have succeeded for it. */
-    static long getThreadCpuNanos() {
+    public static long getThreadCpuNanos() {
         return THREADS.getCurrentThreadCpuTime() + DELEGATED_CPU_NANOS.get().get();
     }
 

@@ -157,6 +157,7 @@ public final class ShardReplica {
     private final class LogCallbacks implements StateMachine<Proposal> {
         private final long historySegmentBytes;
         private final BackgroundRunner backgroundRunner = new BackgroundRunner("apply");
+        private final PriorityBudget priorityBudget = new PriorityBudget(System.nanoTime());
         private SkippedInputs skippedInputs = new SkippedInputs();
 
         LogCallbacks(long historySegmentBytes) {
@@ -199,7 +200,7 @@ public final class ShardReplica {
                     proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
             try {
-                outcome = hasPriority()
+                outcome = hasPriority(entry)
                         ? applyOrRecordFailure(index, term, entry)
                         : backgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
             } catch (IOException | RuntimeException exception) {
@@ -224,15 +225,18 @@ public final class ShardReplica {
         }
 
         /**
-         * A leader has priority until another replica of the node lags. Then all have the same, because a thread that is
+         * A leader has priority until another replica of the node lags, and then only for ticks and within its budget.
+         * The follower is not raised instead, because a thread that is
          * inside a long entry cannot raise its own, and would starve. An elected replica that has yet to apply its log
          * always has priority, because its clients wait for that.
          */
-        private boolean hasPriority() {
+        private boolean hasPriority(LogEntry entry) {
             if (leader == null) {
                 return log.isDone() && getLog().isElected();
             }
-            return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower);
+            return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower)
+                    || priorityBudget.recordUsage(BackgroundRunner.getThreadCpuNanos(), System.nanoTime())
+                    || entry.getTick();
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
