@@ -111,7 +111,7 @@ public final class Feeder implements Allocator {
     /** Refreshes a slot once if both of its rows changed. */
     @Override
     public void invalidateAll(BitSet rows) {
-        book.workspace.prefetchedSum += prefetchHotObjects();
+
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == Direction.IMPORT || !rows.get(Horizon.toOppositeRow(row))) {
                 book.offers.refresh(Horizon.toSlot(row));
@@ -204,7 +204,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void report() {
-        book.workspace.prefetchedSum += prefetchHotObjects();
+
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
         for (int row = book.recalledRows.nextSetBit(0); row >= 0; row = book.recalledRows.nextSetBit(row + 1)) {

@@ -114,7 +114,8 @@ class AllowanceTest {
 
     @Test
     void laterRequestsDoNotDiluteAnEarlierGrant() {
-        GridBuilder builder = new GridBuilder().addNode("gsp", null, 200_000);
+        GridBuilder builder =
+                new GridBuilder().set(Parameter.CURVE_INTERVAL_MILLIS, 250).addNode("gsp", null, 200_000);
         for (int index = 0; index < 40; index++) {
             builder.addNode("feeder-" + index, "gsp", 10_000).addDevices("feeder-" + index, "device-" + index);
         }
