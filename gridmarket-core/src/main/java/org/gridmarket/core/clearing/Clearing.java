@@ -16,10 +16,8 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -39,9 +37,7 @@ public final class Clearing implements Allocator {
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
     private Child[] children = new Child[0];
-    private TargetPlanner planner;
-    private Escrow escrow;
-    private DeadlockDetector deadlocks;
+    private SignalWriter signals;
 
     private final BitSet rowsToReport = new BitSet();
     private final RowSchedule schedule;
@@ -58,9 +54,7 @@ public final class Clearing implements Allocator {
         outlook = new ScarcityOutlook(boundary);
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
-        planner = new TargetPlanner(children);
-        escrow = new Escrow(boundary, children);
-        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
+        signals = new SignalWriter(boundary, quotes, outlook, children, sums);
     }
 
     public void addChildren(List<String> childIds) {
@@ -74,9 +68,7 @@ public final class Clearing implements Allocator {
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
-        planner = new TargetPlanner(children);
-        escrow = new Escrow(boundary, children);
-        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
+        signals = new SignalWriter(boundary, quotes, outlook, children, sums);
     }
 
     public List<String> listChildIds() {
@@ -108,16 +100,10 @@ public final class Clearing implements Allocator {
 
     /** Returns whether any descendant has promised more than its capacity. */
     public boolean hasExcessBelow() {
-        for (Child child : children) {
-            if (child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0) {
-                return true;
-            }
-        }
-        return false;
+        return signals.hasExcessBelow();
     }
 
     public void receiveSummary(Link link, Update update) {
-
         Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
         RowChange change = new RowChange(child);
         link.receive(update, change::removeOldRow, change::addNewRow);
@@ -211,8 +197,8 @@ public final class Clearing implements Allocator {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             // A change in one row can start or end the deadlock of both.
             if (boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0
-                    || deadlocks.isSignalled(Horizon.toOppositeRow(row))
-                    || deadlocks.isSubtreeDeadlocked(row)) {
+                    || signals.deadlocks.isSignalled(Horizon.toOppositeRow(row))
+                    || signals.deadlocks.isSubtreeDeadlocked(row)) {
                 invalidate(row);
                 invalidate(Horizon.toOppositeRow(row));
             }
@@ -231,10 +217,10 @@ public final class Clearing implements Allocator {
 
     private void reportRow(int row) {
         sums.copyTo(sum, row);
-        if (boundary.isOpen(row) && hasOutdatedTerms(row)) {
+        if (boundary.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
             schedule.requestClearing(row);
         }
-        sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
+        sum.add(Summary.DEADLOCK_COUNT, signals.deadlocks.isDeadlocked(row) ? 1 : 0);
         capFloor(row);
         sum.applyCapacity(boundary, row);
         if (reviewing
@@ -242,19 +228,12 @@ public final class Clearing implements Allocator {
                 || sums.hasPendingRelease(row)
                 || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
                 || sum.passesDeadband(boundary, row)) {
-            planner.collectQueues(row, sum);
+            signals.planner.collectQueues(row, sum);
             sum.writeSummary(boundary.getLink(), row);
         }
         if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
             boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
         }
-    }
-
-    /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
-    private boolean hasOutdatedTerms(int row) {
-        return sum.get(Summary.FLOOR) > boundary.getCurtailmentLimit(row)
-                || (children.length > 0
-                        && computeTerms(row) != children[0].getLink().getOutgoing(row, Signal.TERMS));
     }
 
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
@@ -292,7 +271,7 @@ public final class Clearing implements Allocator {
             }
         }
         if (hasAllForecasts()) {
-            schedule.runRequests(this::clearRow, this::grantRow);
+            schedule.runRequests(row -> signals.clearRow(row, schedule.needsGrants(row)), signals::grantRow);
         }
         long[] outlookFields = outlook.computeSignalHeader();
         for (Child child : children) {
@@ -303,102 +282,6 @@ public final class Clearing implements Allocator {
             child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }
-    }
-
-    private void clearRow(int row) {
-        if (!boundary.isOpen(row)) {
-            return;
-        }
-        sums.copyTo(sum, row);
-        recordScarcity(row);
-        int terms = computeTerms(row);
-        long curtailmentLimit = boundary.getCurtailmentLimit(row);
-        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
-                || isCurtailmentUnfinished(row, curtailmentLimit);
-        if (!curtailing && schedule.needsGrants(row) && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
-            // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
-            grantRow(row);
-        }
-
-        // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
-        // first.
-        long budget = deadlocks.hasWaitingCurtailment(row)
-                ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
-                : boundary.getBudget(row);
-        long[] targets = curtailing
-                ? planner.planCurtailment(row, sum, curtailmentLimit)
-                : planner.planTargets(row, sum, budget);
-        if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
-            planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
-        }
-
-        for (int index = 0; index < children.length; index++) {
-            Link link = children[index].getLink();
-            link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
-
-            link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
-        }
-    }
-
-    /** Without an excess anywhere, a raised floor only answers an earlier request, and the two would alternate forever. */
-    private boolean hasCurtailmentCause(int row, long limit) {
-        int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
-                | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
-        return (terms & Signal.MANDATORY) != 0
-                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
-                || hasExcessBelow()
-                || getExposure(row) > limit;
-    }
-
-    /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
-    private boolean isCurtailmentUnfinished(int row, long limit) {
-        for (Child child : children) {
-            if (child.isTargetMandatory(row)) {
-                return getExposure(row) > limit;
-            }
-        }
-        return false;
-    }
-
-    private void grantRow(int row) {
-        if (boundary.isOpen(row)) {
-            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
-        }
-    }
-
-    private void recordScarcity(int row) {
-        if (horizon.hasReachedGate(Horizon.toSlot(row))
-                && sum.get(Summary.BAND_POINTS) > Math.max(0, boundary.getOwnLimit(row))) {
-            outlook.recordRationing(Horizon.toDirection(row));
-        }
-        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row)));
-    }
-
-    private int findRentLevel(int row) {
-        return Math.max(sum.findRentLevel(boundary.getOwnLimit(row)), boundary.getRentLevel(row));
-    }
-
-    /** Returns the terms for the children that follow from the summed curve. */
-    private int computeTerms(int row) {
-        int slot = Horizon.toSlot(row);
-        long ownLimit = boundary.getOwnLimit(row);
-        int rentLevel = findRentLevel(row);
-        int openLevelCount = boundary.getOpenLevelCount(row);
-        while (openLevelCount > 0 && isHeldBack(ownLimit, slot, openLevelCount - 1)) {
-            openLevelCount--;
-        }
-        boolean binding = rentLevel > 0
-                ? rentLevel > boundary.getRentLevel(row)
-                : openLevelCount < boundary.getOpenLevelCount(row);
-        int terms = Signal.packTerms(
-                rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
-        return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
-    }
-
-    /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */
-    private boolean isHeldBack(long ownLimit, int slot, int level) {
-        long openWatts = horizon.applyHoldback(ownLimit, slot, level);
-        return openWatts < ownLimit && sum.get(Summary.POSITION) >= openWatts;
     }
 
     @Override
@@ -413,7 +296,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public long getExposure(int row) {
-        return escrow.sumAllowances(row);
+        return signals.escrow.sumAllowances(row);
     }
 
     @Override

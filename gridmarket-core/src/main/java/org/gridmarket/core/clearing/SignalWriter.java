@@ -1,0 +1,153 @@
+package org.gridmarket.core.clearing;
+
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.time.Horizon;
+
+/** Turns a parent's summed curves into its children's targets, terms and grants. It holds scratch space only. */
+final class SignalWriter {
+    final TargetPlanner planner;
+    final Escrow escrow;
+    final DeadlockDetector deadlocks;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final QuoteHistory quotes;
+    private final ScarcityOutlook outlook;
+    private final Child[] children;
+    private final CurveSums sums;
+    private final Curve scratchCurve = new Curve();
+
+    SignalWriter(Boundary boundary, QuoteHistory quotes, ScarcityOutlook outlook, Child[] children, CurveSums sums) {
+        this.boundary = boundary;
+        this.quotes = quotes;
+        this.outlook = outlook;
+        this.children = children;
+        this.sums = sums;
+        horizon = boundary.getHorizon();
+        planner = new TargetPlanner(children);
+        escrow = new Escrow(boundary, children);
+        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
+    }
+
+    /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
+    boolean hasOutdatedTerms(int row, Curve sum) {
+        return sum.get(Summary.FLOOR) > boundary.getCurtailmentLimit(row)
+                || (children.length > 0
+                        && computeTerms(row, sum) != children[0].getLink().getOutgoing(row, Signal.TERMS));
+    }
+
+    /** Sets the children's targets and terms. {@code hasReleases} says whether allowance has returned since the last grants. */
+    void clearRow(int row, boolean hasReleases) {
+        if (!boundary.isOpen(row)) {
+            return;
+        }
+        Curve sum = scratchCurve;
+        sums.copyTo(sum, row);
+        recordScarcity(row, sum);
+        int terms = computeTerms(row, sum);
+        long curtailmentLimit = boundary.getCurtailmentLimit(row);
+        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
+                || isCurtailmentUnfinished(row, curtailmentLimit);
+        if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
+            // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
+            grantRow(row);
+        }
+
+        // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
+        // first.
+        long budget = deadlocks.hasWaitingCurtailment(row)
+                ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
+                : boundary.getBudget(row);
+        long[] targets = curtailing
+                ? planner.planCurtailment(row, sum, curtailmentLimit)
+                : planner.planTargets(row, sum, budget);
+        if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
+            planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
+        }
+
+        for (int index = 0; index < children.length; index++) {
+            Link link = children[index].getLink();
+            link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
+
+            link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
+        }
+    }
+
+    /** Without an excess anywhere, a raised floor only answers an earlier request, and the two would alternate forever. */
+    private boolean hasCurtailmentCause(int row, long limit) {
+        int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
+                | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
+        return (terms & Signal.MANDATORY) != 0
+                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
+                || hasExcessBelow()
+                || escrow.sumAllowances(row) > limit;
+    }
+
+    /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
+    private boolean isCurtailmentUnfinished(int row, long limit) {
+        for (Child child : children) {
+            if (child.isTargetMandatory(row)) {
+                return escrow.sumAllowances(row) > limit;
+            }
+        }
+        return false;
+    }
+
+    void grantRow(int row) {
+        if (boundary.isOpen(row)) {
+            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
+        }
+    }
+
+    private void recordScarcity(int row, Curve sum) {
+        if (horizon.hasReachedGate(Horizon.toSlot(row))
+                && sum.get(Summary.BAND_POINTS) > Math.max(0, boundary.getOwnLimit(row))) {
+            outlook.recordRationing(Horizon.toDirection(row));
+        }
+        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row, sum)));
+    }
+
+    private int findRentLevel(int row, Curve sum) {
+        return Math.max(sum.findRentLevel(boundary.getOwnLimit(row)), boundary.getRentLevel(row));
+    }
+
+    /** Returns the terms for the children that follow from the summed curve. */
+    private int computeTerms(int row, Curve sum) {
+        int slot = Horizon.toSlot(row);
+        long ownLimit = boundary.getOwnLimit(row);
+        int rentLevel = findRentLevel(row, sum);
+        int openLevelCount = boundary.getOpenLevelCount(row);
+        while (openLevelCount > 0 && isHeldBack(sum, ownLimit, slot, openLevelCount - 1)) {
+            openLevelCount--;
+        }
+        boolean binding = rentLevel > 0
+                ? rentLevel > boundary.getRentLevel(row)
+                : openLevelCount < boundary.getOpenLevelCount(row);
+        int terms = Signal.packTerms(
+                rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+        return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
+    }
+
+    /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */
+    private boolean isHeldBack(Curve sum, long ownLimit, int slot, int level) {
+        long openWatts = horizon.applyHoldback(ownLimit, slot, level);
+        return openWatts < ownLimit && sum.get(Summary.POSITION) >= openWatts;
+    }
+
+    boolean hasExcessBelow() {
+        for (Child child : children) {
+            if (child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
