@@ -16,8 +16,9 @@ import org.gridmarket.protocol.v1.ListSettlementResponse;
  *
  * @param rows one row per slot and node, in that order
  * @param positionsByShardId the rows cover exactly each shard's events before this history position
+ * @param nextFromMillis where the next page should start: no slot from the requested end until then has rows
  */
-public record Settlement(List<SettlementRow> rows, Map<Integer, Long> positionsByShardId) {
+public record Settlement(List<SettlementRow> rows, Map<Integer, Long> positionsByShardId, long nextFromMillis) {
     static Settlement merge(Map<Integer, ListSettlementResponse> responsesByShardId) {
         Map<SettlementRow, Money> sums = new TreeMap<>(
                 Comparator.comparingLong(SettlementRow::slotStartMillis).thenComparing(SettlementRow::nodeId));
@@ -30,6 +31,10 @@ public record Settlement(List<SettlementRow> rows, Map<Integer, Long> positionsB
         });
         List<SettlementRow> rows = new ArrayList<>();
         sums.forEach((row, money) -> rows.add(new SettlementRow(row.slotStartMillis(), row.nodeId(), money)));
-        return new Settlement(List.copyOf(rows), Map.copyOf(positions));
+        long nextFromMillis = responsesByShardId.values().stream()
+                .mapToLong(ListSettlementResponse::getNextFromMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return new Settlement(List.copyOf(rows), Map.copyOf(positions), nextFromMillis);
     }
 }

@@ -169,10 +169,21 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             throw new InvalidInputException("the period has more than " + MAX_SETTLEMENT_ROWS
                     + " settlement rows on one shard; request a shorter one");
         }
-        ListSettlementResponse.Builder response =
-                ListSettlementResponse.newBuilder().setHistoryPosition(view.historyPosition());
+        ListSettlementResponse.Builder response = ListSettlementResponse.newBuilder()
+                .setHistoryPosition(view.historyPosition())
+                .setNextFromMillis(rows.isEmpty() ? skipEmptySlots(leader, toMillis) : toMillis);
         rows.forEach(row -> response.addRows(MarketViewCodec.encode(row)));
         return response.build();
+    }
+
+    /** Returns the first time from {@code fromMillis} on at which a slot starts that has rows, or can still get them. */
+    private static long skipEmptySlots(ShardLeader leader, long fromMillis) throws IOException {
+        record Start(long openMillis, long lastSettlementPosition) {}
+        Start start = leader.getState()
+                .query(view -> new Start(view.findFirstOpenSlot(fromMillis), view.lastSettlementPosition()));
+        long settledMillis = leader.getSettlementIndex()
+                .findFirstSlot(leader.getState().getHistory(), start.lastSettlementPosition(), fromMillis);
+        return Math.min(settledMillis, start.openMillis());
     }
 
     private static int countDevicesInScope(ShardQueries queries, String marketId, DeviceScope scope) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,8 +49,24 @@ public final class SettlementIndex {
         return rows;
     }
 
+    /** Returns the start of the first slot from {@code fromMillis} on that has a record, or {@code Long.MAX_VALUE}. */
+    public synchronized long findFirstSlot(History history, long lastPosition, long fromMillis) throws IOException {
+        try (HistoryReader reader = HistoryReader.createRandom(history)) {
+            extendIndex(reader, lastPosition, fromMillis);
+        }
+        return Objects.requireNonNullElse(positionsBySlot.ceilingKey(fromMillis), Long.MAX_VALUE);
+    }
+
     private synchronized List<Long> findPositions(
             HistoryReader reader, long lastPosition, long fromMillis, long toMillis) throws IOException {
+        extendIndex(reader, lastPosition, fromMillis);
+        return positionsBySlot.subMap(fromMillis, Math.max(fromMillis, toMillis)).values().stream()
+                .flatMap(Collection::stream)
+                .filter(position -> position <= lastPosition)
+                .toList();
+    }
+
+    private void extendIndex(HistoryReader reader, long lastPosition, long fromMillis) throws IOException {
         if (newestPosition == DeviceEvent.NO_POSITION) {
             unindexedPosition = lastPosition;
         } else {
@@ -65,10 +82,6 @@ public final class SettlementIndex {
                 indexedFromMillis = slot.getRows(0).getSlotStartMillis() + 1;
             }
         }
-        return positionsBySlot.subMap(fromMillis, Math.max(fromMillis, toMillis)).values().stream()
-                .flatMap(Collection::stream)
-                .filter(position -> position <= lastPosition)
-                .toList();
     }
 
     private SettledSlot indexRecord(HistoryReader reader, long position) throws IOException {

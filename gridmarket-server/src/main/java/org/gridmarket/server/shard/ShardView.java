@@ -32,4 +32,14 @@ public record ShardView(
         rows.addAll(handoff.listAdjustments(fromMillis, toMillis));
         return rows;
     }
+
+    /** Returns a lower bound, from {@code fromMillis} on, for the slots of the present and future open rows. */
+    public long findFirstOpenSlot(long fromMillis) {
+        long nowMillis = queries.getMarketMillis();
+        long currentSlotMillis = nowMillis - nowMillis % queries.getParameters().getSlotMillis();
+        return listOpenSettlement(fromMillis, currentSlotMillis).stream()
+                .mapToLong(SettlementRow::slotStartMillis)
+                .min()
+                .orElse(Math.max(fromMillis, currentSlotMillis));
+    }
 }

@@ -20,6 +20,8 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.ListSettlementRequest;
+import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.server.audit.Audit;
@@ -76,6 +78,31 @@ class ShardRecoveryTest {
             assertThat(cluster.getHost("a").getClock().findMarketMillis().getAsLong())
                     .isGreaterThan(events.get(99).getTimeMillis());
         }
+    }
+
+    @Test
+    void emptySettlementPageSkipsToTheFirstRowsBeforeAndAfterTheirSlotSettles() throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            client.submit(createCommands("far-1", 1, 1));
+            assertThat(client.listSettlement(FAR_SHARD))
+                    .map(SettlementRow::slotStartMillis)
+                    .contains(TestGrid.START_MILLIS);
+            assertThat(readNextPageMillis(cluster, 1)).isEqualTo(TestGrid.START_MILLIS);
+
+            client.advanceToSlot(2);
+
+            assertThat(readNextPageMillis(cluster, 1)).isEqualTo(TestGrid.START_MILLIS);
+        }
+    }
+
+    private static long readNextPageMillis(ShardCluster cluster, long toMillis) {
+        return QueryServiceGrpc.newBlockingStub(cluster.connect(cluster.awaitLeaderId(FAR_SHARD), TestClient.OPERATOR))
+                .listSettlement(ListSettlementRequest.newBuilder()
+                        .setShardId(FAR_SHARD)
+                        .setToMillis(toMillis)
+                        .build())
+                .getNextFromMillis();
     }
 
     @Test

@@ -4,12 +4,12 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
+import org.gridmarket.client.Settlement;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.server.http.Field;
@@ -108,19 +108,19 @@ final class SettlementRoutes {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
             return queries.getSettlement(nextMillis, Math.min(nextMillis + windowMillis, period.toMillis()))
-                    .thenApplyAsync(settlement -> Optional.of(consumeWindow(settlement.rows())), worker);
+                    .thenApplyAsync(settlement -> Optional.of(consumeWindow(settlement)), worker);
         }
 
-        private String consumeWindow(List<SettlementRow> rows) {
+        private String consumeWindow(Settlement settlement) {
             StringBuilder text = new StringBuilder();
             if (nextMillis == period.fromMillis()) {
                 text.append(isCsv ? CSV_HEADER : "{\"rows\":[");
             }
-            for (SettlementRow row : rows) {
+            for (SettlementRow row : settlement.rows()) {
                 text.append(isCsv ? Row.of(row).formatCsv() : (rowCount == 0 ? "" : ",") + Json.encode(Row.of(row)));
                 rowCount++;
             }
-            nextMillis += windowMillis;
+            nextMillis = Math.max(nextMillis + windowMillis, settlement.nextFromMillis());
             finished = nextMillis >= period.toMillis();
             return text.append(finished && !isCsv ? "]}" : "").toString();
         }
