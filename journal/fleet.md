@@ -74,3 +74,24 @@ its first fill came 10.6 s after `cluster start` returned.
 Three nodes, `evening-peak` at scale 0.25 from 18:00 to 18:30 at speed 10, with a wind drop and a herd: 2,320,034 commands, no
 refusal, and a clean `audit` by the build that wrote the logs. A later build with changed market rules reported 1,188
 violations on the same logs, because it replays them with its own rules. Audit with the build that wrote the data.
+
+## "Fill after a cancel" in the documented live run
+
+The getting-started page ran the night at speed 240, and the independent checker reported up to four fills after a cancel.
+The suspects were the result files and the speed. The files were byte-identical to those of `replay`. In the first case, an
+order row at 18:29:30 was decided at 18:30:06, after 150 ms of real time, and its cancel row at 18:29:41 at 18:30:27, with a
+release. The checker allows 5 s of market time, which at that speed is 21 ms: less than a commit on a busy machine.
+
+All runs used the SimBench network with 13,439 rows, on four cores shared with a test suite.
+
+| Option | Longest lag, market time | Violations at the default grace |
+|---|---|---|
+| Whole night at speed 240 | 115 s | 4 |
+| Speed 1 from 17:58, with about 3,400 overdue rows | Not measured | 7 |
+| Speed 1 from 17:00, with 1,298 overdue rows | 3.8 s | 0 |
+| Speed 1 from 16:30, with three clusters at once. Chosen | 3.0, 3.7 and 5.3 s | 0, 0 and 0 |
+| Send rows early, or write the rows' times into `fills.csv` | Not built: the files would no longer say what happened | |
+
+Real time alone was expected to be enough, and was not. Overdue rows meet nodes that have compiled nothing yet, and a
+device's commands go one at a time, so a cancel waits for all amendments before it. The chosen run is not immune
+either: on a starved machine, a cancel among its first rows can still take over 5 s.
