@@ -31,7 +31,7 @@ public final class Rationing {
      * The factor on the distance of a bronze home's shortfall from its feeder's bronze mean. Without it, bronze absorbs
      * nearly all of a bad night, and the homes with large orders on that night fall behind.
      */
-    private static final int BRONZE_DEVIATION_GAIN = 3;
+    private static final int BRONZE_DEVIATION_GAIN = 5;
 
     /** Inflation by a factor up to this one loses more than it gains. The demand cap allows a factor of about three. */
     private static final int WITHDRAWAL_PENALTY_FACTOR = 4;
@@ -116,18 +116,20 @@ public final class Rationing {
         long pacePpm = IntegerMath.PPM - (isBronze ? 0L : getLevelShortfallPpm(order));
         long expectedWh = Math.min(pacedWh * pacePpm / IntegerMath.PPM, remainingWh * MAX_DUTY_PERCENT / 100);
         long shortfallPpm = computeShortfallPpm(order, lackingWh - expectedWh, demandWh);
-        return toRank(orders.getLevel(order), isBronze ? amplifyBronzeDeviation(order, shortfallPpm) : shortfallPpm);
+        int rank = toRank(orders.getLevel(order), shortfallPpm);
+        return isBronze ? amplifyBronzeRank(order, shortfallPpm, rank) : rank;
     }
 
-    private long amplifyBronzeDeviation(int order, long shortfallPpm) {
+    private int amplifyBronzeRank(int order, long shortfallPpm, int rank) {
         long meanPpm = outlookPpm[BRONZE_MEAN + orders.getDirection(order).getIndex()];
         if (meanPpm == 0) {
-            return shortfallPpm;
+            return rank;
         }
-        // The second bound keeps the result below 100% and strictly increasing.
-        return Math.min(
-                meanPpm + BRONZE_DEVIATION_GAIN * (shortfallPpm - meanPpm),
-                IntegerMath.PPM - (IntegerMath.PPM - shortfallPpm) / BRONZE_DEVIATION_GAIN);
+        long amplifiedPpm = IntegerMath.clamp(
+                meanPpm + BRONZE_DEVIATION_GAIN * (shortfallPpm - meanPpm), -IntegerMath.PPM, IntegerMath.PPM);
+        // In a sudden shortage every bronze home is far above the mean, and must still rank below an equal silver home.
+        long maxRank = rank * (1L + rules.get(Parameter.SILVER_WEIGHT)) / 2;
+        return (int) Math.min(toRank(ServiceLevel.BRONZE.ordinal(), amplifiedPpm), maxRank);
     }
 
     /** Orders of one device and side with overlapping windows are ranked as one, so that splitting gains nothing. */

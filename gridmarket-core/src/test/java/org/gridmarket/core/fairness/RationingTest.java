@@ -140,18 +140,35 @@ class RationingTest {
                 .isEqualTo(expectedPenalty);
     }
 
-    /** Homes "b" and "c" get 75% and 25% of their demand, so the mean shortfall is 50%. */
-    private static double computeRankRatioAfterADay(ServiceLevel level) {
+    /** Returns a feeder one day after home "b" got 3 kWh of 3 and home "c" none of {@code unservedWh}. */
+    private static TestGrid runUnevenDay(ServiceLevel level, long unservedWh) {
         TestGrid grid = GridBuilder.describeFeeder(6000).setSuppliedHours(30).build();
-        grid.place("b", buy(4000).withLevel(level).withSlots(1, 1));
-        grid.place("c", buy(4000).withLevel(level).withSlots(1, 1));
-        grid.place("c", buy(1333).withLevel(level).withSlots(2, 2));
+        grid.place("b", buy(3000).withLevel(level));
+        grid.place("c", buy(unservedWh).withLevel(level));
         for (int slot = 1; slot <= 50; slot++) {
             grid.advanceTo(toSlotMillis(slot));
         }
+        return grid;
+    }
+
+    private static double computeRankRatioAfterADay(ServiceLevel level) {
+        TestGrid grid = runUnevenDay(level, 3000);
         TestOrder probe = buy(1).withLevel(level).withSlots(52, 52);
         return placeAndExplain(grid, "c", probe).rank()
                 / (double) placeAndExplain(grid, "b", probe).rank();
+    }
+
+    @Test
+    void bronzeRanksBelowEqualSilverInASuddenShortage() {
+        TestGrid grid = runUnevenDay(ServiceLevel.BRONZE, 30);
+        grid.setLimits("feeder", 0, 0);
+        grid.runPriceRounds();
+        TestOrder order = buy(5000).withSlots(52, 52);
+        int silverRank = placeAndExplain(grid, "a", order).rank();
+
+        grid.amend("a", order.withLevel(ServiceLevel.BRONZE));
+
+        assertThat(grid.explainOrder("a").rank()).isStrictlyBetween(silverRank / 2, silverRank);
     }
 
     @Test
