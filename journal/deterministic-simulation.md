@@ -130,6 +130,7 @@ Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that fai
 | 32 | 77356 | A deadlock ended when positions fell, before the releases. The feeders refilled, every two ticks | Once it is signalled, count allowances |
 | 33 | 1022386 | The deadband hid the end of a release. Its 3 kW stayed in the top band, and a real 1 W release got a share of zero. Rounding had been the wrong suspect | Report the end like the start |
 | 34 | Harder workload | An ancestor had reserved a forecast that a descendant could not confirm, and so could not lend to the curtailment in its way | Return a reservation that is unused for 5 s |
+| 35 | Harder workload | A loan of retained capacity is an excess. It justified a cut in the opposite direction too, which needed the next loan, so a netted pair shrank by a few watts for ever | A market's own excess is a cause only in its own row |
 
 The harder workload is an uncommitted variant with at least five nodes, 12% of limits at zero and the rest up to 20 kW.
 
@@ -141,16 +142,12 @@ A parent sees only the range of a child's forecast, not which end is effective. 
 | The same, with the unreserved widening kept for each child | All five passed. Four of 120,000 harder seeds failed, at least two from bug 34 |
 | Send the pending part, with the last reservation used | Chosen. A parent keeps no state for it, and returning a reservation is one increment |
 
-**One stall is open.** In another of those four, the root lent retained capacity in both directions. Each loan was an excess
-that ordered a cut, which needed the next loan, so a netted pair was curtailed about 4 W at a time for no remaining cause. No limit was
-broken. Two fixes made things worse and were reverted:
+Two earlier fixes for bug 35 restricted the loan, not the cut. Both made things worse:
 
 | Lend only while | Harder seeds that failed | Why |
 |---|---|---|
 | A descendant has an excess | 7 of about 20,000 | An ancestor's loan stopped at the next parent |
 | That, or an ancestor has ordered a cut | 2 of about 60,000 | A small loan that was still out limited every later turn to its size |
-
-Signals would have to tell a loan's excess from an operator's.
 
 ### Second review of the progress check
 

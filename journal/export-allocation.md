@@ -41,7 +41,8 @@ never waited in the last slot. Its scarcity therefore stayed low, and the error 
 | Alone: never yield a slot covered 40% or more ahead of the gate | 95.16 | 94.20 | No |
 
 A makes room that only B can use, so together they gain more than their sum. They also gain 0.2 to 0.3 on a first day, and move
-buys by under 0.05. **The target is still missed**: no combination passed 97.8.
+buys by under 0.05. Seeds 511 to 513, which were not used for tuning, went from 97.2, 97.4 and 96.8 to 97.6, 97.8 and 97.1, with a
+change of the rationing rules in between. **The target is still missed**: no combination passed 97.8.
 
 Two options were not tried. Gold orders are full before their deadline is extended, which leaves 0.2 points of the last slot unused, but an
 amendment promises to keep the fills that fit. Serving young orders last would avoid some cancels, but arrival time must not help.

@@ -3,6 +3,7 @@ package org.gridmarket.core.clearing;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
@@ -81,12 +82,15 @@ final class SignalWriter {
         }
     }
 
-    /** Without an excess anywhere, a raised floor only answers an earlier request, and the two would alternate forever. */
+    /**
+     * Without an excess, a raised floor only answers an earlier request, and the two would alternate forever. This market's
+     * own excess in the opposite row is no cause: the headroom for that cut is free or held by part-slot fills.
+     */
     private boolean hasCurtailmentCause(int row, long limit) {
         int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
                 | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
         return (terms & Signal.MANDATORY) != 0
-                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0
+                || boundary.getRecoveryPhase() != RecoveryPhase.NONE
                 || hasExcessBelow()
                 || escrow.sumAllowances(row) > limit;
     }

@@ -105,6 +105,31 @@ class CurtailmentDeadlockTest {
         assertChangesBecomeEffective(grid);
     }
 
+    @Test
+    void repayingRetainedCapacityOrdersNoOppositeCut() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 40_000, 40_000)
+                .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+                .addNode("sellers", "gsp", 40_000)
+                .addDevices("sellers", "f")
+                .assignShard("substation", 1)
+                .assignShard("left", 1)
+                .build();
+        grid.place("a", buy(5000));
+        grid.place("f", sell(5000));
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 1000, 0);
+        grid.runPriceRounds();
+
+        grid.setLimits("sellers", 40_000, 9990);
+        grid.runTicks(2);
+        grid.setLimits("gsp", 0, 0);
+        grid.setLimits("left", 9980, 40_000);
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 1)).isBetween(9950L, 9980L);
+    }
+
     private static TestOrder toGoldPartSlot(TestOrder order) {
         return order.withLevel(ServiceLevel.GOLD).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000);
     }
