@@ -82,7 +82,7 @@ quarter of the interval. Simultaneous proposals were expected to share warm cach
 
 ## Priorities
 
-Followers and snapshots run at nice 10. In the first design (`9d50bcd`), a lagging follower applied its next entry at the normal priority.
+Followers and snapshots first ran at nice 10; [the values changed later](#the-tail). In the first design (`9d50bcd`), a lagging follower applied its next entry at the normal priority.
 That cannot help a thread that is inside a long entry: on a saturated node, one entry took 28 s. Now the leader
 drops to the followers' priority while any of them lags. Alternating a limit of 16 entries with 60 every 30 s gave a p99 of 50.2
 against 49.4 ms at 10,000 commands/s per cell, so 16 stayed at first.
@@ -148,3 +148,123 @@ Reading the benchmark found three things that grow with the square of the cluste
 
 420 nodes on 14 eight-core machines, with 4 million devices and six load processes, began their warm-up after 108 s. Ten
 nodes were killed and restarted. The backup of 2.1 GB took 13 s, and its audit 85 s, with no violation.
+
+## Why virtual machines were four times slower
+
+Pinned cores decided 35,000 commands/s each within the latency target, and virtual machines 8,000, although they saturated only near 20,000.
+All runs below used the same twelve machines, as four cells with a million devices each unless they say otherwise. Those that finished had about 50% firm
+energy and no violation. CPU is in points of one core, from each thread's `schedstat`.
+
+### The machines
+
+| Probe | Result |
+|---|---|
+| Dependent reads in 512 KiB, 8 MiB and 512 MiB | 5 to 12 ns; 146 to 194 ns on nine of twelve; 181 to 344 ns |
+| Writing 1 MiB into new pages of the page cache | 3.3 to 4.6 ms of CPU |
+| The same with direct I/O | 0.08 to 0.23 ms |
+| Appending 24 KiB with fdatasync; overwriting it | 117 to 292 µs of CPU; 53 to 73 µs |
+| Huge pages granted | The whole heap |
+| Steal | About 1 point with a third of the core idle, and 5 to 10 when saturated |
+
+In effect there is no third-level cache. That probably explains why an entry is so expensive: the code of the kernel, Netty and Raft is cold each time.
+The guest returns free pages to its host, so a new page of the page cache is a fault in the host.
+
+| Thread, on four machines at 33,000/s, before the changes | Points |
+|---|---|
+| Applying entries | 30 to 35, of which ticks are about 12 |
+| The tunnel, with 360 packets a second each way | 7 to 9 |
+| Log writes and the kernel's workers | 6.5 to 8 |
+| The event loop | 6 to 8 |
+| Raft's other threads and the sequencer | 3.5 to 4 |
+| The compiler | 2 to 3 |
+| Responses and quotes | 1.5 to 2 |
+
+A command is 37 bytes in the log, and a node switched threads 6,000 times a second.
+
+### The tail
+
+Snapshots made it. A follower takes one about every 30 s at these rates. Writing it through the page cache stalled that follower for 1 to 3 s.
+It then lagged by 100 entries, and the node's leader lost its priority for several seconds. A herd reached the same limit, so its clients
+waited for work that only followers needed.
+
+Snapshots, archives and checksums now use direct I/O, and the limit is 500 entries. These two were measured only together: a cell at 33,000/s had a p99 of 57 to
+266 ms before, and three of four cells at 51,000/s had 82 to 121 ms after, with a 40 ms interval for part of the time. The fourth was saturated.
+
+The higher limit has two costs. A failover can have to apply a longer backlog: a node killed 7 s into the herd was replaced in 1.6 s, against 1.1 s
+afterwards. And a rate that followers cannot sustain shows a good latency for a minute, so `bench` now reports their lag.
+
+### Gains one by one
+
+Settings switched every 6 s within a run. CPU is the mean over the nodes, without the compiler and snapshots. p99 is that of each cell's median second.
+In the first run, the second cell was saturated.
+
+| At 51,000/s | Applying | The rest | p99, ms |
+|---|---|---|---|
+| None of these | 42.9 | 28.3 | 72, 512, 55, 46 |
+| The second follower gets entries with its heartbeat (kept) | 41.4 | 25.3 | 63, 237, 50, 40 |
+| Followers apply four times a second (kept) | 40.6 | 27.5 | 62, 188, 49, 38 |
+| 40 ms between entries, and 35 ms between a client's batches | 42.8 | 20.3 | 97, 146, 91, 87 |
+
+The first of these was [rejected earlier](#rejected-and-not-tried), because a pause of the first follower would delay commits. Sending to both after 12 ms
+without a commit removes that. The second moves up to half a point of work into the next setting's period, so it gains a little less than it shows.
+
+| At 66,000/s | The rest | p99, ms |
+|---|---|---|
+| 20 ms between entries, or twice the commit latency | 25.2 | 64, 262, 49, 48 |
+| Up to 40 ms as the process gets busy (kept) | 22.7 | 68, 86, 60, 57 |
+| That, and the leader tells clients to wait half its interval | 21.5 | 87, 113, 70, 64 |
+| That, and a tick shares its entry with waiting commands, as it does now | 21.2 | 83, 95, 69, 65 |
+
+The advice to clients cost 7 to 27 ms for one point, and a separate entry for each tick gained nothing. In another run, 52 ms between entries saved 3 more
+points for 8 to 14 ms of p99, so a saturated node now waits 55 ms.
+
+### What did not help
+
+| Attempt | Result |
+|---|---|
+| Direct I/O for followers' history (`0f5fb03`) | 71.8 points against 71.9, although the profile had shown 2% in new pages |
+| Direct writes of a leader's snapshot, without the queue on the heap | Worst waits of 120 and 319 ms, against 84 and 112 ms |
+| A 160 MiB young generation | 450 MB less resident and pauses of 15 ms, not 22. But at 66,000/s the old generation was full within about four minutes, and a full collection takes 200 to 280 ms |
+| Prefetching 12 or 80 commands, not 32 | Within the noise |
+| Followers that apply once a second | About 2 points, after allowing for the work that moves between periods. Not kept, because a handover would wait for that backlog |
+
+JVM options were compared with two clusters on the same machines, two nodes for each option, after four minutes. Equal work differs by up to 20% there.
+
+| Options | CPU for applying | For the rest |
+|---|---|---|
+| JDK 25 with compact headers | 1.10, 0.96 | 1.02, 1.00 |
+| The default inlining | 1.13, 1.03 | 1.24, 1.25, and still compiling |
+| Lower thresholds for the second compiler | 1.04, 0.92 | 0.74, 1.19 |
+| Only the second compiler | 1.02, 1.00 | 0.92, 0.97 |
+| Only the first compiler | 1.33, 1.47 | 1.05, 1.46 |
+
+None was kept. The compiler needs 15 to 20 s of CPU, and a saturated node gave it 4 points. It now runs at nice 6 and followers at 15, which was not measured alone.
+
+Of 579 MB of live heap with a million devices, 534 MB were `int` and `long` arrays, which is how the markets store their state. The server has little to give back. Resident
+memory stays at 2.3 GB, because a smaller heap means full collections.
+
+### Results
+
+Twelve machines with 4 million devices, in two runs: most seconds at 40,000/s had a p99 of 35 to 45 ms. In the herd of 400,000/s the worst second had 87 ms, and 95 ms until the
+kill in the second run. It was 4.7 to 6.7 s over the herd before.
+
+At 60,000/s, old (`7492a19`) and new (`f6f81c9`) alternated on each cell, for 60 s after 60 s of warm-up. The new build also has the changes to the markets of that time.
+
+| p99, ms | Cell 1 | Cell 2 | Cell 3 | Cell 4 |
+|---|---|---|---|---|
+| Old | 1,606, 713 | 3,080, 1,540 | 1,253, 350 | 492, 344 |
+| New | 80, 70 | 82, 100 | 75, 67 | 70, 61 |
+
+The median was 25 to 62 ms before, and 28 to 50 ms after. Higher rates had one run each, on the build of the moment:
+
+| Offered | p99 of each cell, ms | Followers' lag at the end, entries |
+|---|---|---|
+| 66,000/s | 75, 77, 71, 71 | 9, 64, 51, 11 |
+| 78,000/s, with a profiler | 78, 7,406, 71, 68 | 285, 747, 101, 63 |
+| 90,000/s | 10,682, 21,365, 89, 92 | 662, 994, 7, 47 |
+| 84,000/s, at `c1520ce`, for 90 s | 87, 1,745, 81, 85 | 54, 718, 47, 13 |
+
+At 78,000/s the markets are 66% of the JVM's profile, codecs and history 8%, the event loop 8%, the log 5% and Raft's other threads 5%. Neither replication nor the wire
+format is near a third, so no shared log was built. The rest of the order path is now about 22 points, and 50,000 per core would need the markets to be about twice as fast.
+
+Past its capacity, a cell is unfair: the slowest node's own shard waits for seconds, while the other two leaders keep sending it entries. Leaders do not slow down for a follower's lag.
