@@ -105,8 +105,9 @@ final class CommandHandler {
     private void accept(int order, Command command) {
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
-        int cost = book.offers.getCost(Horizon.toRow(0, orders.getDirection(order)));
-        long oldClaimedWh = book.rationing.computeClaimedWh(order, cost);
+        boolean tracksClaim = command.action() != Action.PLACE && book.rationing.hasRationedEnergy(order);
+        int cost = tracksClaim ? book.offers.getCost(Horizon.toRow(0, orders.getDirection(order))) : 0;
+        long oldClaimedWh = tracksClaim ? book.rationing.computeClaimedWh(order, cost) : 0;
         OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
@@ -115,7 +116,7 @@ final class CommandHandler {
             setTerms(order, terms);
         }
         releaser.releaseExcess(order);
-        if (command.action() != Action.PLACE) {
+        if (tracksClaim) {
             book.rationing.recordWithdrawal(order, oldClaimedWh - book.rationing.computeClaimedWh(order, cost), cost);
         }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {

@@ -172,6 +172,21 @@ public final class Rationing {
         return Math.max(-IntegerMath.PPM, IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh));
     }
 
+    /** Returns whether the order's level has a shortfall, and the order or one that is ranked with it has filled energy. */
+    public boolean hasRationedEnergy(int order) {
+        if (getLevelShortfallPpm(order) == 0) {
+            return false;
+        }
+        for (int part = orders.getFirstOfHome(orders.getHome(order));
+                part != OrderTable.NONE;
+                part = orders.getNextOfHome(part)) {
+            if (orders.getFilledWh(part) > 0 && (part == order || isSameDemand(order, part))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the order's energy, less the part that a cancel, its window, its power or a limit price below {@code cost} rules out. */
     public long computeClaimedWh(int order, int cost) {
         boolean canFill = !orders.isCancelled(order) && orders.getMaxCost(order) >= cost;
@@ -186,7 +201,7 @@ public final class Rationing {
      * in the home's bucket. A home that routinely inflates and withdraws overflows it, and loses shortfall.
      */
     public void recordWithdrawal(int order, long withdrawnWh, int cost) {
-        if (withdrawnWh == 0 || getLevelShortfallPpm(order) == 0) {
+        if (withdrawnWh == 0) {
             return;
         }
         int home = orders.getHome(order);
@@ -207,8 +222,10 @@ public final class Rationing {
         long windowSeconds = Math.max(1, orders.getDeadline(order) - orders.getEarliestStart(order));
         long elapsedSeconds =
                 Math.min(windowSeconds, boundary.getHorizon().getTradingSecond() - orders.getEarliestStart(order));
-        long weightedWh = IntegerMath.scale(
-                unearnedWh, Math.max(windowSeconds, LATE_WITHDRAWAL_WEIGHT * elapsedSeconds), windowSeconds);
+        long weightedSeconds = LATE_WITHDRAWAL_WEIGHT * elapsedSeconds;
+        long weightedWh = weightedSeconds <= windowSeconds
+                ? unearnedWh
+                : IntegerMath.scale(unearnedWh, weightedSeconds, windowSeconds);
         long overflowWh = demandCap.addUnearnedWh(home, weightedWh);
         if (overflowWh > 0) {
             history.applyPenalty(home, orders.getDirection(order), WITHDRAWAL_PENALTY_FACTOR * overflowWh);
