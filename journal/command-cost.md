@@ -49,6 +49,8 @@ Two JVMs pinned to one core share its noise, so their ratio repeats to 1 or 2% o
 | The JVM's default inlining limits, not a node's | 0.98 |
 | JDK 25, with or without compact headers | 1.04 |
 
+On an idle machine, alternating `7492a19` with `609295e`, 3.4, 3.1 and 2.8 µs became 3.4, 2.2 and 2.6 µs: less clear than the paired runs.
+
 Removing instructions gains nothing. What remains appears to be cache misses and mispredicted branches, spread over dozens of methods.
 
 ## Wrong guesses

@@ -16,3 +16,5 @@ each feeder recompute their rents (26%). None of these results depends on the en
 | Feeders read the shared array on each trade, and store only rents | Not built. It would add a cache miss to every command |
 
 Near a cap, a change still takes the general path. A third of the remaining time is the queue scans that a new price causes, which have their own budget.
+
+On an idle machine, alternating `7492a19` with `609295e` three times, 60 rounds took 155 to 265 ms before and 24 to 48 ms after.

@@ -109,6 +109,16 @@ the sales, clearing drifted rows twice as often, and three stricter definitions 
 The sibling probe then took 3.4 s under load, and its fills came in a geometric series. It was not the budget. A parent shared each tick's releases between
 the child that had recalled them and that tick's new requests. Granting before clearing made the slowest of 100 probes 0.75 s, with or without load.
 
+All of this together, on an idle machine, alternating `7492a19` with `609295e`, three runs each. The later commit also has other rationing rules.
+
+| Measure | Before | After |
+|---|---|---|
+| Longest pause during the gate, ms | 123, 123, 127 | 22, 18, 21 |
+| Ticks during the gate, % of a core | 7.7, 7.5, 9.2 | 3.0, 2.8, 3.1 |
+| Slot close, ms | 253, 266, 241 | 79, 75, 90 |
+| Ticks for a million devices at 150,000/s, % of a core | 10.3, 9.6, 8.9 | 10.9, 8.0, 9.1 |
+| Firm energy in that run, GWh | 4.358 | 4.375 |
+
 ## Not tried
 
 - Keep queued demand per slot incrementally. Ranked slots and limit prices would still need a scan.
