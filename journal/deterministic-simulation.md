@@ -131,6 +131,7 @@ Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that fai
 | 33 | 1022386 | The deadband hid the end of a release. Its 3 kW stayed in the top band, and a real 1 W release got a share of zero. Rounding had been the wrong suspect | Report the end like the start |
 | 34 | Harder workload | An ancestor had reserved a forecast that a descendant could not confirm, and so could not lend to the curtailment in its way | Return a reservation that is unused for 5 s |
 | 35 | Harder workload | A loan of retained capacity is an excess. It justified a cut in the opposite direction too, which needed the next loan, so a netted pair shrank by a few watts for ever | A market's own excess is a cause only in its own row |
+| 36 | Harder workload | With both directions full, a loan ended the wait, and with it the deadlock. A curtailed part-slot fill then refilled | A deadlock lasts while the allowances exceed both limits together |
 
 The harder workload is an uncommitted variant with at least five nodes, 12% of limits at zero and the rest up to 20 kW.
 

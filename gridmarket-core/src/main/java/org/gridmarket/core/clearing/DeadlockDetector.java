@@ -31,8 +31,8 @@ final class DeadlockDetector {
         int oppositeRow = Horizon.toOppositeRow(row);
         long stepWatts = getHeadroomWatts(row) + getHeadroomWatts(oppositeRow);
         if (stepWatts < 0) {
-            // Turns would only move the excess from one direction to the other.
-            return hasWaitingCurtailment(row) || hasWaitingCurtailment(oppositeRow);
+            // Turns would only move the excess from one direction to the other, as does a loan that ends the wait.
+            return isSignalled(row) || hasWaitingCurtailment(row) || hasWaitingCurtailment(oppositeRow);
         }
         return stepWatts < Capacity.CURTAILMENT_STEP_WATTS
                 && hasWaitingCurtailment(row)

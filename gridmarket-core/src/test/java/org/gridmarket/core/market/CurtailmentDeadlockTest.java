@@ -130,6 +130,28 @@ class CurtailmentDeadlockTest {
         assertThat(grid.getFlowWatts("left", 1)).isBetween(9950L, 9980L);
     }
 
+    @Test
+    void deadlockOutlastsALoanWhileBothDirectionsAreFull() {
+        TestGrid grid = new GridBuilder()
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+                .addNode("gsp", null, 10_000)
+                .addNode("left", "gsp", 40_000)
+                .addNode("right", "gsp", 40_000)
+                .addDevices("left", "a", "b")
+                .addDevices("right", "c")
+                .assignShard("gsp", 1)
+                .build();
+        grid.place("a", buy(5001));
+        grid.place("c", sell(5000));
+        grid.runPriceRounds();
+        grid.place("b", toGoldPartSlot(sell(5000).withPower(902)));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 0, 900);
+
+        assertChangesBecomeEffective(grid);
+    }
+
     private static TestOrder toGoldPartSlot(TestOrder order) {
         return order.withLevel(ServiceLevel.GOLD).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000);
     }
