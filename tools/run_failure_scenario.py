@@ -312,7 +312,7 @@ def kill_leaders(options: argparse.Namespace, sampler: HomeSampler, failures: li
     """Kills the leaders in turn while the peak lasts, on each evening but the first, which has no history yet."""
     first_peak = cluster.get_market_time().replace(hour=PEAK_HOUR, minute=1)
     node_ids = cycle(cluster.nodes)
-    rows = []
+    rows: list[Row] = []
     for day in range(1, options.days):
         remaining = first_peak + timedelta(days=day) - cluster.get_market_time()
         time.sleep(remaining.total_seconds() / options.clock_speed)

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -110,15 +111,17 @@ public record ClusterBackup(Path directory) {
         }
     }
 
+    /** Copies into a sibling directory first, because an audit of a partial backup could pass. */
     private int copyOrDelete(ClusterMaintenance cluster) throws IOException {
+        Path partialDirectory = directory.resolveSibling(directory.getFileName() + ".partial-" + UUID.randomUUID());
         Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
         try {
-            copyCluster(cluster, snapshots);
+            new ClusterBackup(partialDirectory).copyCluster(cluster, snapshots);
+            Files.move(partialDirectory, directory);
             return snapshots.size();
         } catch (IOException | RuntimeException exception) {
-            // An audit of part of the shards could pass, so no partial backup may remain.
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            if (Files.exists(partialDirectory)) {
+                MoreFiles.deleteRecursively(partialDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             throw exception;
         } finally {
