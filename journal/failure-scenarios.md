@@ -42,3 +42,24 @@ is empty. The three were measured only together: a herd of 240,000 commands/s on
 The one-core case had failed for another reason. Its p99 was already 190 to 1,500 ms before the herd, with entries of 500 ms that had
 no commands. After the [followers' lag limit](order-path.md#priorities) and the cost of ticks and entries had changed, the same herd of 25,000 commands/s had a
 p99 of 122 ms.
+
+## A leader's priority after a herd
+
+At the restored rate the one-core case failed again. While any follower on its node lagged, a leader ran below the compiler threads,
+even with little work of its own. `PriorityBudget` leaves it its priority for ticks and for a fifth of a core. One run each, on
+builds that differed only in that, at 4,500 to 45,000 commands/s:
+
+| | Worst p99 before the herd, ms | In the herd, ms | Normal after, s | Oldest quote, ms | Followers' lag, entries |
+|---|---|---|---|---|---|
+| Without | 3,457 | 6,095 | Not in 30 | 2,486 | 810 |
+| With | 151 | 266 | 0 | 709 | 1,060 |
+
+The cost is more lag, and so a slower failover just after a herd. A sustained overload was not run.
+
+That herd was then within capacity, so the check that it must be refused was wrong. The script now requires a refusal in at least one
+case, and its highest rate rose from 24,000 to 32,000. This change has had no independent review.
+
+## Not solved
+
+The next run **failed**: 320,000 commands/s reached a p99 of 2,007 ms with no refusal. The generator sent up to 158 ms late. It is not known
+where the rest of the wait was; a shard that decides 131,072 commands in about a second would again leave the excess in the client.
