@@ -49,7 +49,7 @@ class TickSchedulingTest {
         runTickWithRunningClock(grid);
         assertThat(countFeedersWithFlow(grid, 6000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
 
-        IntStream.range(0, 8).forEach(tick -> runTickWithRunningClock(grid));
+        IntStream.range(0, 7).forEach(tick -> runTickWithRunningClock(grid));
         assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(FEEDER_IDS.size());
     }
 
@@ -69,8 +69,26 @@ class TickSchedulingTest {
         grid.runTicks(1);
         assertThat(countFeedersWithFlow(grid, 100_000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
 
-        grid.runTicks(12);
+        grid.runTicks(6);
         assertThat(countFeedersWithFlow(grid, 100_000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    /** The fixture compares each restored shard with the original, which keeps running. */
+    @Test
+    void shardThatIsRestoredBetweenTicksKeepsItsScanBudgets() {
+        TestGrid grid = describeFeeders(1_000_000, 500).build();
+        grid.setChecksEnabled(false);
+        grid.listDeviceIds().forEach(deviceId -> grid.place(deviceId, buy(100).withLimitPrice(0)));
+        grid.runTicks(20);
+        grid.setPrice("gsp", 1, 0);
+
+        for (int round = 0; round < 3; round++) {
+            grid.runTicks(1);
+            advancePriceRound(grid, 50);
+            grid.getShard("gsp").restart();
+        }
+
+        assertThat(countFeedersWithFlow(grid, 100_000)).isStrictlyBetween(0L, (long) FEEDER_IDS.size());
     }
 
     @Test
@@ -82,7 +100,12 @@ class TickSchedulingTest {
         FEEDER_IDS.forEach(feederId -> grid.cancel(feederId + "-0"));
         assertThat(countFeedersWithFlow(grid, 6000)).isZero();
 
+        MarketShard shard = grid.getShard("gsp").getEngine();
+        var expectedChunks = Snapshots.takeSnapshot(shard);
+        var chunks = Snapshots.startSnapshot(shard);
         advancePriceRound(grid, 25);
+        shard.continueSnapshot(Integer.MAX_VALUE);
+        assertThat(chunks).as("a snapshot that was running").containsExactlyInAnyOrderElementsOf(expectedChunks);
         assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(4);
         advancePriceRound(grid, 100);
         assertThat(countFeedersWithFlow(grid, 6000)).isEqualTo(20);
