@@ -25,6 +25,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     final AtomicBoolean failNextApply = new AtomicBoolean();
     final AtomicInteger applyCount = new AtomicInteger();
     volatile long applyCostNanos;
+    volatile boolean batchesApply;
     final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
@@ -74,6 +75,11 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
         if (context != null) {
             context.complete(index);
         }
+    }
+
+    @Override
+    public boolean prefersBatchedApply() {
+        return batchesApply;
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,18 @@ class RandomFaultTest extends ClusterFixture {
     @Test
     void losesNoAcknowledgedValue() throws IOException {
         cluster.options = TestCluster.OPTIONS.withSnapshotThresholds(4_000, 25);
+        injectFaultsAndAssertNoValueLost();
+    }
+
+    @Test
+    void losesNoAcknowledgedValueWithBatchedApplyAndSnapshotCopies() throws IOException {
+        cluster.options =
+                TestCluster.OPTIONS.withSnapshotThresholds(4_000, 25).withMaxCatchUpReplay(Duration.ofMillis(1));
+        cluster.batchesApply = true;
+        injectFaultsAndAssertNoValueLost();
+    }
+
+    private void injectFaultsAndAssertNoValueLost() throws IOException {
         for (String nodeId : TestCluster.MEMBERS) {
             cluster.backUpDisk(nodeId);
         }

@@ -60,6 +60,7 @@ final class TestCluster implements Closeable {
     final List<String> acknowledgedValues = new CopyOnWriteArrayList<>();
     volatile List<String> memberHint = MEMBERS;
     volatile ReplicationOptions options = OPTIONS;
+    boolean batchesApply;
 
     private final Path directory;
     private final String clusterId = UUID.randomUUID().toString();
@@ -99,6 +100,7 @@ final class TestCluster implements Closeable {
                     null));
             ReplicationHost host = new ReplicationHost(transport, options);
             ListStateMachine stateMachine = new ListStateMachine(directory.resolve(nodeId + "-history"));
+            stateMachine.batchesApply = batchesApply;
             nodes.put(
                     nodeId,
                     new Node(
