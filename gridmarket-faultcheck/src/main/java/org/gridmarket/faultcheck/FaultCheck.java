@@ -95,6 +95,7 @@ public final class FaultCheck {
                                 results.add(result);
                                 output.accept(String.format(Locale.ROOT, "%4d  %s", results.size(), result));
                             }));
+            cluster.checkNoDivergence(findings);
         }
         FaultTable.formatLines(results).forEach(output);
         if (findings.isClean()) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterDirectory;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -78,6 +79,13 @@ public final class FaultCluster implements Closeable {
 
     List<String> listNodeIds() {
         return List.copyOf(nodesById.keySet());
+    }
+
+    /** Checks every node's log. A restored replica can diverge long after the last fault of its cell has ended. */
+    public void checkNoDivergence(Findings findings) throws IOException {
+        for (NodeProcess node : nodesById.values()) {
+            node.checkNoDivergence(findings);
+        }
     }
 
     /** Ends all nodes with SIGKILL, so that replay and audit read what a crash leaves. */

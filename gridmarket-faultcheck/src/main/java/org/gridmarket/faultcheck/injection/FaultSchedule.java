@@ -146,8 +146,7 @@ public final class FaultSchedule {
             throw new ClusterException(fault + " on " + target.nodeIds() + ": " + e.getMessage());
         } finally {
             for (NodeProcess node : target.listNodes()) {
-                observer.findings()
-                        .checkThat(Promise.DETERMINISM, !node.hasLoggedDivergence(), () -> "see " + node.getLogFile());
+                node.checkNoDivergence(observer.findings());
             }
         }
     }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.faultcheck.history.Findings;
+import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +118,10 @@ final class NodeProcess {
     }
 
     /** A diverged replica repairs itself, often before a client can notice, so only its log shows the defect. */
-    boolean hasLoggedDivergence() throws IOException {
-        return Files.readString(getLogFile(), StandardCharsets.ISO_8859_1).contains("have different state hashes");
+    void checkNoDivergence(Findings findings) throws IOException {
+        String log = Files.readString(getLogFile(), StandardCharsets.ISO_8859_1);
+        findings.checkThat(
+                Promise.DETERMINISM, !log.contains("have different state hashes"), () -> "see " + getLogFile());
     }
 
     Path getLogFile() {
