@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 final class CommandQueue {
     static final int MAX_BATCH_COMMANDS = 1024;
     /** More than a shard queues, so that an overload gets a retry-after instead of waiting here unseen. */
-    static final int MAX_BATCHES_IN_FLIGHT = 128;
+    static final int MAX_BATCHES_IN_FLIGHT = 512;
 
     /** Commands that travel together. */
     static final class Batch {
