@@ -9,12 +9,14 @@ import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotManifest;
+import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.SnapshotImporter;
+import org.gridmarket.replication.storage.StoredSnapshot;
 
 /** Offline operations on the directory of a stopped replica. */
 public final class ReplicaDirectories {
@@ -112,6 +114,20 @@ public final class ReplicaDirectories {
                     .addAllMembers(new TreeSet<>(members))
                     .build();
             storage.log().appendRecords(List.of(LogRecord.ofMembership(position, membership)));
+        }
+    }
+
+    /** Returns the names of the append-only files in the latest snapshot of a stopped replica. Others may lack an fsync. */
+    public static List<String> listDurableFileNames(Path directory) throws IOException {
+        if (!ReplicaStorage.hasReplica(directory)) {
+            return List.of();
+        }
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            StoredSnapshot latest = storage.snapshots().getLatest();
+            return latest == null ? List.of() : latest.listAppendOnlyFileNames();
+        } catch (CorruptDataException exception) {
+            // LogComparison reports the damage.
+            return List.of();
         }
     }
 }

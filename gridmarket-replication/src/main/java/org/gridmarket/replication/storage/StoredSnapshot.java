@@ -91,6 +91,12 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         }
     }
 
+    public List<String> listAppendOnlyFileNames() {
+        return listFiles(SnapshotFile.Kind.APPEND_ONLY, getPosition().index()).stream()
+                .map(SnapshotFile::getName)
+                .toList();
+    }
+
     List<SnapshotFile> listFiles(SnapshotFile.Kind kind, long snapshotIndex) {
         return manifest.getFilesList().stream()
                 .filter(file -> file.getKind() == kind && file.getSnapshotIndex() == snapshotIndex)

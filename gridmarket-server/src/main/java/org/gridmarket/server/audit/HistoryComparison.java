@@ -5,14 +5,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.server.history.History;
 import org.gridmarket.server.history.HistoryReader;
 import org.gridmarket.server.history.RecordBuffer;
+import org.gridmarket.server.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one replica's stored history, byte for byte, with the replayed records. The stored history may be shorter,
- * because a replica can stop before it has applied its log. Only the first difference is reported.
+ * because a replica can stop before it has applied its log, or lose power before its next snapshot. Only the first difference is reported.
  */
 final class HistoryComparison implements Closeable {
     private final Path directory;
@@ -21,11 +23,12 @@ final class HistoryComparison implements Closeable {
     private long retainedPosition;
     private long storedEndPosition;
 
-    HistoryComparison(Path directory, Violations violations) {
-        this.directory = directory;
+    HistoryComparison(ShardDirectory replica, Violations violations) {
+        this.directory = replica.getHistoryDirectory();
         this.violations = violations;
         try {
-            History history = new History(directory);
+            History history = History.openAfterCrash(
+                    directory, ReplicaDirectories.listDurableFileNames(replica.getLogDirectory())::contains);
             reader = HistoryReader.createSequential(history);
             retainedPosition = history.getRetainedPosition();
             storedEndPosition = history.getEndPosition();

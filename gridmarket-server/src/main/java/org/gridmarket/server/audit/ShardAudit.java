@@ -57,7 +57,7 @@ final class ShardAudit implements StoredShard.Visitor {
         this.money = new MoneyAudit(violations);
         this.stamps = new StampAudit(violations);
         this.histories = shard.replicas().stream()
-                .map(replica -> new HistoryComparison(replica.getHistoryDirectory(), violations))
+                .map(replica -> new HistoryComparison(replica, violations))
                 .toList();
     }
 

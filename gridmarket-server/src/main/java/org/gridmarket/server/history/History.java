@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +57,23 @@ public final class History implements Closeable {
     }
 
     public History(Path directory, long segmentBytes) throws IOException {
+        this(directory, segmentBytes, fileName -> true);
+    }
+
+    /** Opens a history that may have lost writes. It ends at the first gap, unless a durable segment follows that gap. */
+    public static History openAfterCrash(Path directory, Predicate<String> isDurableFile) throws IOException {
+        return new History(directory, SEGMENT_BYTES, isDurableFile);
+    }
+
+    private History(Path directory, long segmentBytes, Predicate<String> isDurableFile) throws IOException {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         if (Files.isDirectory(directory)) {
-            findSegments();
+            findSegments(isDurableFile);
         }
     }
 
-    private void findSegments() throws IOException {
+    private void findSegments(Predicate<String> isDurableFile) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
                 Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
@@ -80,6 +90,11 @@ public final class History implements Closeable {
         }
         long position = 0;
         for (Map.Entry<Long, Path> segment : filesByStartPosition.entrySet()) {
+            if (segment.getKey() > position
+                    && !isDurableFile.test(segment.getValue().getFileName().toString())) {
+                filesByStartPosition.tailMap(segment.getKey()).clear();
+                break;
+            }
             if (segment.getKey() != position) {
                 throw new IOException(segment.getValue() + " follows segments that end at position " + position);
             }

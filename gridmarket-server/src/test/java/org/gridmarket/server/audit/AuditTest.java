@@ -159,6 +159,14 @@ class AuditTest {
     }
 
     @Test
+    void acceptsAHistoryThatLostUnsyncedWrites() throws IOException {
+        copyRecordedRun();
+        Files.createFile(findHistorySegment().resolveSibling("%019d.v1.history".formatted(1L << 30)));
+
+        assertThat(listFailedChecks()).isEmpty();
+    }
+
+    @Test
     void findsStoredEventsThatTheLogDoesNotProduce() throws IOException {
         copyRecordedRun();
         Path segment = findHistorySegment();

@@ -89,6 +89,11 @@ class HistoryTest {
             Files.delete(history.listSegments().get(1).file());
         }
         assertThatThrownBy(() -> new History(directory)).hasMessageContaining("follows segments that end at");
+        assertThatThrownBy(() -> History.openAfterCrash(directory, fileName -> true))
+                .hasMessageContaining("follows segments that end at");
+        try (History history = History.openAfterCrash(directory, fileName -> false)) {
+            assertThat(history.listSegments()).hasSize(1);
+        }
 
         Files.createFile(directory.resolve("0000000000000000000.v2.history"));
         assertThatThrownBy(() -> new History(directory)).hasMessageContaining("format version 1");
