@@ -121,7 +121,7 @@ On d9a25a1, the fresh seeds 1,000,001 to 1,100,000 had no safety violation, and 
 
 ### The last five in 200,000
 
-Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that failed before its fix.
+Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that reproduces it.
 
 | # | Seeds | Bug | Fix |
 |---|---|---|---|
@@ -149,6 +149,21 @@ Two earlier fixes for bug 35 restricted the loan, not the cut. Both made things 
 |---|---|---|
 | A descendant has an excess | 7 of about 20,000 | An ancestor's loan stopped at the next parent |
 | That, or an ancestor has ordered a cut | 2 of about 60,000 | A small loan that was still out limited every later turn to its size |
+
+### Final runs
+
+On 0b2d36a, all of the fresh seeds 20,000,001 to 20,100,000 passed the tightened check, in one run of 661 s on 13 threads. They
+produced 18.0 million events, 693,370 of them curtailments. At the earlier rate of 5 in 200,000, one such run in twelve would have passed by chance.
+
+With bugs 30 to 36 fixed, 100,000 harder seeds had no safety violation. **Three failed** on progress, and are open:
+
+| Seed | State |
+|---|---|
+| 10029126 | A netted pair shrinks by about 42 W a turn. The root lends in both directions, and has the only excess, as in bug 35 |
+| 10093490 | An excess of 1.5 kW falls by 3 W a turn. The root has lent those 3 W, and lends no more |
+| 10082043 | 1 W of a cancelled sell waits ahead of the gate, beside 2,514 W of headroom. The cause is unknown |
+
+On the harder workload the rate has therefore not measurably changed since bug 33: it was 4 in 120,000.
 
 ### Second review of the progress check
 
@@ -211,10 +226,10 @@ until no new state remained, and found no violation. No quiescent state had a pe
 
 | Concurrent inputs | States | Quiescent | Depth |
 |---|---|---|---|
-| The supply point is derated; the seller cancels | 1,796 | 10 | 23 |
-| The seller's export limit falls to zero | 3,692 | 6 | 31 |
-| The seller's export and the substation's import are derated | 297,282 | 344 | 48 |
-| The buyer cancels; both feeders get a new buy | 1,021,115 | 1,118 | 50 |
+| The supply point is derated; the seller cancels | 2,936 | 12 | 24 |
+| The seller's export limit falls to zero | 809 | 1 | 27 |
+| The seller's export and the substation's import are derated | 131,085 | 78 | 39 |
+| The buyer cancels; both feeders get a new buy | 1,159,252 | 1,107 | 51 |
 
 The space is finite because the clock is frozen, so there are no heartbeats. Timeouts and slot boundaries are left to the
 seeded simulation. The test suite stops each search after 8,000 states.
