@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
@@ -117,17 +118,17 @@ public final class ReplicaDirectories {
         }
     }
 
-    /** Returns the names of the append-only files in the latest snapshot of a stopped replica. Others may lack an fsync. */
-    public static List<String> listDurableFileNames(Path directory) throws IOException {
+    /** Returns the lengths of the append-only files in the latest snapshot of a stopped replica. Other bytes may lack an fsync. */
+    public static Map<String, Long> readDurableBytesByFileName(Path directory) throws IOException {
         if (!ReplicaStorage.hasReplica(directory)) {
-            return List.of();
+            return Map.of();
         }
         try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
             StoredSnapshot latest = storage.snapshots().getLatest();
-            return latest == null ? List.of() : latest.listAppendOnlyFileNames();
+            return latest == null ? Map.of() : latest.getAppendOnlyBytesByFileName();
         } catch (CorruptDataException exception) {
             // LogComparison reports the damage.
-            return List.of();
+            return Map.of();
         }
     }
 }

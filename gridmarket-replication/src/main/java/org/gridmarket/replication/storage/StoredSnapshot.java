@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.gridmarket.replication.proto.KeptSnapshot;
@@ -91,10 +92,9 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         }
     }
 
-    public List<String> listAppendOnlyFileNames() {
+    public Map<String, Long> getAppendOnlyBytesByFileName() {
         return listFiles(SnapshotFile.Kind.APPEND_ONLY, getPosition().index()).stream()
-                .map(SnapshotFile::getName)
-                .toList();
+                .collect(Collectors.toMap(SnapshotFile::getName, SnapshotFile::getLengthBytes));
     }
 
     List<SnapshotFile> listFiles(SnapshotFile.Kind kind, long snapshotIndex) {

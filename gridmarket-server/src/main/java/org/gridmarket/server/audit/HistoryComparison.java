@@ -28,7 +28,7 @@ final class HistoryComparison implements Closeable {
         this.violations = violations;
         try {
             History history = History.openAfterCrash(
-                    directory, ReplicaDirectories.listDurableFileNames(replica.getLogDirectory())::contains);
+                    directory, ReplicaDirectories.readDurableBytesByFileName(replica.getLogDirectory()));
             reader = HistoryReader.createSequential(history);
             retainedPosition = history.getRetainedPosition();
             storedEndPosition = history.getEndPosition();

@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,29 +56,43 @@ public final class History implements Closeable {
     }
 
     public History(Path directory, long segmentBytes) throws IOException {
-        this(directory, segmentBytes, fileName -> true);
+        this(directory, segmentBytes, Long.MAX_VALUE);
     }
 
-    /** Opens a history that may have lost writes. It ends at the first gap, unless a durable segment follows that gap. */
-    public static History openAfterCrash(Path directory, Predicate<String> isDurableFile) throws IOException {
-        return new History(directory, SEGMENT_BYTES, isDurableFile);
+    /** Opens a history that may have lost writes. It ends at the first gap, which must lie after all durable bytes. */
+    public static History openAfterCrash(Path directory, Map<String, Long> durableBytesByFileName) throws IOException {
+        long durableEndPosition = 0;
+        for (Map.Entry<String, Long> file : durableBytesByFileName.entrySet()) {
+            Matcher name = parseSegmentName(directory.resolve(file.getKey()));
+            durableEndPosition = Math.max(
+                    durableEndPosition,
+                    name.group(2) != null
+                            ? Long.parseLong(name.group(2))
+                            : Long.parseLong(name.group(1)) + file.getValue());
+        }
+        return new History(directory, SEGMENT_BYTES, durableEndPosition);
     }
 
-    private History(Path directory, long segmentBytes, Predicate<String> isDurableFile) throws IOException {
+    private History(Path directory, long segmentBytes, long durableEndPosition) throws IOException {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         if (Files.isDirectory(directory)) {
-            findSegments(isDurableFile);
+            findSegments(durableEndPosition);
         }
     }
 
-    private void findSegments(Predicate<String> isDurableFile) throws IOException {
+    private static Matcher parseSegmentName(Path file) throws IOException {
+        Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
+        if (!name.matches()) {
+            throw new IOException(file + " is not a history segment of format version " + FORMAT_VERSION);
+        }
+        return name;
+    }
+
+    private void findSegments(long durableEndPosition) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
-                Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
-                if (!name.matches()) {
-                    throw new IOException(file + " is not a history segment of format version " + FORMAT_VERSION);
-                }
+                Matcher name = parseSegmentName(file);
                 long startPosition = Long.parseLong(name.group(1));
                 filesByStartPosition.put(startPosition, file);
                 if (name.group(2) != null) {
@@ -90,8 +103,7 @@ public final class History implements Closeable {
         }
         long position = 0;
         for (Map.Entry<Long, Path> segment : filesByStartPosition.entrySet()) {
-            if (segment.getKey() > position
-                    && !isDurableFile.test(segment.getValue().getFileName().toString())) {
+            if (segment.getKey() > position && position >= durableEndPosition) {
                 filesByStartPosition.tailMap(segment.getKey()).clear();
                 break;
             }

@@ -85,13 +85,15 @@ class HistoryTest {
 
     @Test
     void refusesAMissingSegmentAndAnotherFormatVersion() throws IOException {
+        String missingName;
         try (History history = new History(directory)) {
-            Files.delete(history.listSegments().get(1).file());
+            missingName = history.listSegments().get(1).file().getFileName().toString();
         }
+        Files.delete(directory.resolve(missingName));
         assertThatThrownBy(() -> new History(directory)).hasMessageContaining("follows segments that end at");
-        assertThatThrownBy(() -> History.openAfterCrash(directory, fileName -> true))
+        assertThatThrownBy(() -> History.openAfterCrash(directory, Map.of(missingName, 1L)))
                 .hasMessageContaining("follows segments that end at");
-        try (History history = History.openAfterCrash(directory, fileName -> false)) {
+        try (History history = History.openAfterCrash(directory, Map.of(missingName, 0L))) {
             assertThat(history.listSegments()).hasSize(1);
         }
 
