@@ -13,8 +13,8 @@ import org.gridmarket.core.market.MarketShard;
 final class BatchingPolicy {
     static final long MIN_LOADED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    /** The interval of a saturated node. It leaves a p99 of about 80 ms. */
-    private static final long SATURATED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(55);
+    /** The interval of a saturated node. It leaves a p99 of about 60 ms. */
+    private static final long SATURATED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
 
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
