@@ -268,3 +268,16 @@ At 78,000/s the markets are 66% of the JVM's profile, codecs and history 8%, the
 format is near a third, so no shared log was built. The rest of the order path is now about 22 points, and 50,000 per core would need the markets to be about twice as fast.
 
 Past its capacity, a cell is unfair: the slowest node's own shard waits for seconds, while the other two leaders keep sending it entries. Leaders do not slow down for a follower's lag.
+
+### The saturated interval on fast cores
+
+55 ms was chosen on virtual machines, for throughput. On pinned cores it put the median near 50 ms, and p99 failed before the CPU ran out. Alternating
+`e8e104c` with the same code at 32 ms, 1 million devices, 50 s after 50 s of warm-up. The host was contended in the first pair.
+
+| Offered | p99 at 55 ms | p99 at 32 ms (chosen) | CPU at 55 ms, s of 150 | CPU at 32 ms |
+|---|---|---|---|---|
+| 105,000/s | 145, 77, 88 | 84, 59, 54 | 132, 105, 107 | 131, 110, 103 |
+| 120,000/s | 166, 84, 104 | 80, 61, 62 | 146, 116, 116 | 146, 121, 114 |
+| 135,000/s | 210, 84, 129 | 96, 62, 72 | 149, 124, 125 | 149, 126, 124 |
+
+At 120,000/s, `7492a19` had a p99 of 1,622, 578 and 13,107 ms in runs of this length, alternating with 100, 96 and 103 ms at `ec21dcb`.

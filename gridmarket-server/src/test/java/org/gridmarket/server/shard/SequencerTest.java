@@ -80,10 +80,12 @@ class SequencerTest {
 
     @Test
     void proposesFewerEntriesWhileTheNodeIsShortOfCpu() {
+        runLoad(10_000, 4);
+        int idleEntryCount = log.entryCount;
         log.cpuUtilization = 0.9;
         runLoad(10_000, 4);
 
-        assertThat(log.entryCount).isBetween(180, 300);
+        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount / 2, idleEntryCount * 4 / 5);
     }
 
     @Test
