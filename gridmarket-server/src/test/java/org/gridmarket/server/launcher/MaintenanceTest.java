@@ -11,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall;
 import io.grpc.MethodDescriptor;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -228,7 +229,9 @@ class MaintenanceTest {
         Path backup = directory.resolve("backup");
         ClientInterceptor interceptor = createInterceptor(request -> {
             if (request.hasReadExport()) {
-                backup.resolve("control-state.bin/conflict").toFile().mkdirs();
+                for (File partial : directory.toFile().listFiles((parent, name) -> name.startsWith("backup"))) {
+                    new File(partial, "control-state.bin/conflict").mkdirs();
+                }
             }
         });
         try (LocalCluster cluster =
@@ -238,7 +241,7 @@ class MaintenanceTest {
             assertThatThrownBy(() -> new ClusterBackup(backup).writeBackup(new ClusterMaintenance(client)))
                     .isInstanceOf(IOException.class);
         }
-        assertThat(backup).doesNotExist();
+        assertThat(directory.toFile().list()).containsExactly("cluster");
     }
 
     @Test
