@@ -2,7 +2,9 @@ package org.gridmarket.server.audit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.replication.ReplicaDirectories;
@@ -14,12 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one replica's stored history, byte for byte, with the replayed records. The stored history may be shorter,
- * because a replica can stop before it has applied its log, or lose power before its next snapshot. Only the first difference is reported.
+ * because a replica can stop before it has applied its log, or lose power before its next snapshot.
+ * Only the first difference is reported.
  */
 final class HistoryComparison implements Closeable {
+    private static final int ZERO_FILL_PROBE_BYTES = 32;
+
     private final Path directory;
     private final Violations violations;
     private @Nullable HistoryReader reader;
+    private LongPredicate mayHaveLostWrite = position -> false;
     private long retainedPosition;
     private long storedEndPosition;
 
@@ -30,6 +36,7 @@ final class HistoryComparison implements Closeable {
             History history = History.openAfterCrash(
                     directory, ReplicaDirectories.readDurableBytesByFileName(replica.getLogDirectory()));
             reader = HistoryReader.createSequential(history);
+            mayHaveLostWrite = history::mayHaveLostWrite;
             retainedPosition = history.getRetainedPosition();
             storedEndPosition = history.getEndPosition();
         } catch (IOException exception) {
@@ -40,17 +47,26 @@ final class HistoryComparison implements Closeable {
     void compare(RecordBuffer records) throws IOException {
         long startPosition = records.getStartPosition();
         long length = Math.min(storedEndPosition, records.getEndPosition()) - startPosition;
-        if (reader != null
-                && length > 0
-                && startPosition >= retainedPosition
-                && !reader.readBytes(startPosition, (int) length)
-                        .equals(records.getBytes().limit((int) length))) {
+        if (reader == null || length <= 0 || startPosition < retainedPosition) {
+            return;
+        }
+        ByteBuffer stored = reader.readBytes(startPosition, (int) length).slice();
+        int offset = stored.mismatch(records.getBytes().limit((int) length));
+        if (offset >= 0 && mayHaveLostWrite.test(startPosition + offset) && isZeroFilled(stored.position(offset))) {
+            storedEndPosition = startPosition + offset;
+        } else if (offset >= 0) {
             violations.add(
                     Check.HISTORY,
                     directory + " differs from the replayed events in the " + length + " bytes from position "
                             + startPosition);
             close();
         }
+    }
+
+    /** A file's length can reach the disk before its data, which then reads as zeros. */
+    private static boolean isZeroFilled(ByteBuffer bytes) {
+        int length = Math.min(bytes.remaining(), ZERO_FILL_PROBE_BYTES);
+        return bytes.slice(bytes.position(), length).equals(ByteBuffer.allocate(length));
     }
 
     /** Checks that the replica has stored, and so perhaps sent, no event that the log does not produce. */

@@ -35,6 +35,7 @@ public final class History implements Closeable {
 
     private final Path directory;
     private final long segmentBytes;
+    private final long durableEndPosition;
     private final NavigableMap<Long, Path> filesByStartPosition = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, Segment> compactedByStartPosition = new ConcurrentSkipListMap<>();
     private @Nullable FileChannel activeChannel;
@@ -76,9 +77,15 @@ public final class History implements Closeable {
     private History(Path directory, long segmentBytes, long durableEndPosition) throws IOException {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
+        this.durableEndPosition = durableEndPosition;
         if (Files.isDirectory(directory)) {
-            findSegments(durableEndPosition);
+            findSegments();
         }
+    }
+
+    /** Returns whether this history was opened after a crash, and {@code position} had no fsync before it. */
+    public boolean mayHaveLostWrite(long position) {
+        return position >= durableEndPosition;
     }
 
     private static Matcher parseSegmentName(Path file) throws IOException {
@@ -89,7 +96,7 @@ public final class History implements Closeable {
         return name;
     }
 
-    private void findSegments(long durableEndPosition) throws IOException {
+    private void findSegments() throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
                 Matcher name = parseSegmentName(file);
@@ -103,7 +110,7 @@ public final class History implements Closeable {
         }
         long position = 0;
         for (Map.Entry<Long, Path> segment : filesByStartPosition.entrySet()) {
-            if (segment.getKey() > position && position >= durableEndPosition) {
+            if (segment.getKey() > position && mayHaveLostWrite(position)) {
                 filesByStartPosition.tailMap(segment.getKey()).clear();
                 break;
             }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,7 +162,11 @@ class AuditTest {
     @Test
     void acceptsAHistoryThatLostUnsyncedWrites() throws IOException {
         copyRecordedRun();
-        Files.createFile(findHistorySegment().resolveSibling("%019d.v1.history".formatted(1L << 30)));
+        Path segment = findHistorySegment();
+        byte[] bytes = Files.readAllBytes(segment);
+        Arrays.fill(bytes, bytes.length - 100, bytes.length, (byte) 0);
+        Files.write(segment, bytes);
+        Files.createFile(segment.resolveSibling("%019d.v1.history".formatted(1L << 30)));
 
         assertThat(listFailedChecks()).isEmpty();
     }
