@@ -59,9 +59,10 @@ final class CommandCheck implements Consumer<Observation> {
     private static Promise selectPromise(Observation.CommandSent request, CommandResult result) {
         if (result instanceof CommandResult.Failed failed) {
             // The stream resumes at a history position that the shard has delivered, so it must be found.
-            return failed.exception().getKind() == ClientException.Kind.NOT_FOUND
-                    ? Promise.DURABILITY
-                    : Promise.RECOVERY;
+            boolean isPositionLost = failed.exception().getKind() == ClientException.Kind.NOT_FOUND
+                    || String.valueOf(failed.exception().getMessage())
+                            .contains("is not a watermark or an event's position");
+            return isPositionLost ? Promise.DURABILITY : Promise.RECOVERY;
         }
         // An unexpected gap means that the market has forgotten an earlier command.
         return result instanceof CommandResult.Gap && request.intent() != Observation.Intent.GAP
