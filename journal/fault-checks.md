@@ -207,3 +207,43 @@ final reading pages through each device's retained events, and the replay may la
 
 A planted tenth of the retention went unnoticed in its first run, in which nothing expired at all: 20 s at 2,000 commands/s
 gave too few snapshots. Its run now has 6,000 commands/s and kills leaders.
+
+## Review of the changes from `7492a19` to `65f4756`
+
+The reviewer was a model that had written none of them. The changed tests that are not listed gained assertions, or followed an interface.
+
+| Change | Finding |
+|---|---|
+| `TickSchedulingTest` allows 13 ticks for 20,000 queued orders, not 7 | **Weaker** for no reason: the final budget needs 6. It is 7 again |
+| It allows 9 ticks for the gate, not 3 | Follows the documented 80 ms between reviews, which needs 8. It is now 8 |
+| The audit accepts a history gap before an unsynced segment | **Weaker** than a power loss needs: it accepted the loss of the snapshot's last segment. A gap must now start after the snapshot's bytes |
+| It accepts zeros in unsynced history | Right, since a restart regenerates those bytes. At an entry's end one zero suffices, and that replica's later bytes go unchecked |
+| `StampAudit` accepts quotes from before a retained log | Right, and only for one second of one term. Each fill's stated age is still checked |
+| A repeat may expire, and a replay may lack old fills | Each expiry is checked against the retention. Replay is as strict as before without `--retention-seconds` |
+| `MoneyCheck` shares the benchmark's comparison | The same two equalities |
+| `DemandCapTest`, `SequencerTest`, and the demo's gold order | Follow deliberate changes of behaviour |
+| `ProgressChecker`, `MaintenanceTest`'s failed backup, and `run_failure_scenario.py` | Stricter |
+
+Reading the changes to replication, storage and the price round found no defect. It did find gaps in the checks:
+
+| Gap | Result |
+|---|---|
+| The determinism properties never run between ticks. They passed with a scan budget missing from snapshots, and with a scan that skipped copy-on-write | `TickSchedulingTest` now fails on each |
+| Their trees are small | Once, two shards of 150,000 devices ran three seeds of 3 million commands, across gates and slot closes. One was restored 369 times. Events and snapshots stayed equal |
+| No test turned batched apply on | `RandomFaultTest` has a second case with it. A run copies about five snapshots |
+| `DETERMINISM` read a node's log only when a fault of its cell ended | It reads all logs at the end too |
+| No test reaches the fallback from direct I/O | Run once on Java 17 and 25, with a preloaded `open` that refuses `O_DIRECT`, and on tmpfs. Content and checksums were right |
+
+## Seeds 1001 to 1013
+
+Each seed ran once, with [687 faults](../docs/promises.md#faults) in all. Seeds 1001 to 1009 had 5.6 million decisions, 10,087 curtailments,
+402 moves, 883 attempts to copy a follower's snapshot and 20,085 expiry checks. Every promise had assertions. `FAILOVER` had the fewest, 12.
+
+Seed 1013 **failed** `FAILOVER` with 5.95 s, and passed every other check. The kill was its first fault, 10 s into the load, and the
+shard had a new leader after 1.23 s. In the second before the kill, the median wait was already 5.9 s and the worst 7.0 s. Three clusters had
+started at once on cores that also ran a build and a planted bug. Three seconds after the kill the worst wait was 0.6 s. The check
+is unchanged: it still starts a fault as soon as each feeder has decided one new command, however late.
+
+The planted missing rejoin gate failed the check, but as `RECOVERY`, so the script counted a miss. The shard had rewritten its history
+past the client's position, which then lay inside a record and not beyond the end. That now counts as lost data too. Three
+more runs all showed a stale read first, so none has exercised the new case.
