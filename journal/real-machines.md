@@ -67,10 +67,91 @@ the long wait is that each loss came before the previous replica could vote agai
 - Preallocated log segments. Overwriting with fdatasync took 45 µs of CPU against 115 µs for appending, which would save 1% of a core.
 - Giving the leader's apply thread priority over the two followers' on the same core.
 
+## After the second round of optimization
+
+Commit `ec21dcb`. [Performance](../docs/performance.md) has the commands and the headline figures, and [the order path](order-path.md) has the changes.
+The deployments ran side by side on separate virtual machines, with their data on the plain virtual disk, except in the power-loss runs.
+
+### Eight cells, five rounds
+
+The seed is 9010 + 100 × round + cell. Each entry is the offered rate in thousands, the p99 in ms, and the followers' lag in entries.
+An asterisk marks 121,212 devices instead of a million. Exactly the runs with a p99 over 1 s refused commands.
+
+| Cell | Round 1 | Round 2 | Round 3 | Round 4 | Round 5 |
+|---|---|---|---|---|---|
+| 0 | 75: 89, 48 | 84: 2,245, 682 | 90\*: 18,088, 784 | 72\*: 88, 9 | 78\*: 91, 23 |
+| 1 | 75: 99, 217 | 66: 95, 17 | 81\*: 110, 265 | 72\*: 104, 96 | 66\*: 82, 15 |
+| 2 | 75: 21,889, 1,629 | 39: 75, 9 | 54: 89, 160 | 45: 78, 16 | 54\*: 89, 114 |
+| 3 | 75: 87, 15 | 93: 109, 407 | 84: 108, 90 | 81\*: 6,128, 835 | 72\*: 102, 51 |
+| 4 | 75: 99, 300 | 66: 83, 94 | 81\*: 4,686, 712 | 69\*: 89, 19 | 69: 1,516, 629 |
+| 5 | 75: 94, 30 | 84: 83, 19 | 93: 2,441, 656 | 84\*: 94, 67 | 87: 109, 84 |
+| 6 | 75: 93, 19 | 84: 8,978, 990 | 90\*: 132, 233 | 78\*: 92, 215 | 72\*: 91, 12 |
+| 7 | 75: 1,188, 835 | 57: 78, 24 | 66: 87, 152 | 63: 78, 59 | 66\*: 86, 27 |
+
+A cell with an eighth of the devices was expected to be faster, and was not. Without the limit on lag, six more runs would have passed.
+
+### The slowest of 99
+
+At 1.9 million commands/s, which is 82% of the median cell's rate per core, the cluster decided everything, but two of the 33 load hosts saw refusals
+and one replica ended 3,860 entries behind. Cell 2 above shows the same from the other side: alone, it reaches only 64% of the median cell. Placement that
+weighs each cell by its measured speed was not tried. A replica whose apply queue is full logs `fsm is busy` again and again: 6,862 lines on one node.
+
+The first fault run on 99 has no audit. Its audit host, with 16 GiB and `-XX:MaxRAMPercentage=80`, was lost with the backup, and whether it ran out of memory is not known.
+The second run was shorter, and its audit had `-Xmx16g` on a host with 32 GiB.
+
+### A slow leader keeps its shard
+
+Two minutes into the 30-minute run, all three replicas on one machine took 0.5 to 8 s for single entries, for 20 s. The cause is not known: no collection ran,
+the kernel logged nothing, and the machine's steal time over the run, 35 s, was within the others' 18 to 44 s. Its peers' appends timed out now and then,
+but no election followed, and its own shard's commands waited up to 19.9 s. That one event set the run's p99.9 and its oldest quote. A killed node costs
+1.3 s, so a slow one is 15 times worse. A leader that hands over when its apply delay stays far above its followers' was not built, and the run was not repeated.
+
+The gate no longer delays any command by 200 ms. At the slot boundary, single entries took up to 1.2 s on replicas that share a core, and commands up to 537 ms.
+
+### Headroom at the peak
+
+Three probes in a row at 40,000/s: 100, 100 and 97 orders gained, with a p50 of 610, 627 and 696 ms and a maximum of 2.5, 7.2 and 9.5 s. The cause of the tail is still
+not known. The benchmark beside them counted 900 violations; those of its examples that were read name the probe's devices, which it does not know.
+
+### Power loss with direct snapshots and deferred appends
+
+Three machines whose disks drop unsynced writes at a power loss. Those disks keep direct writes, so the runs cannot show a missing fsync of a snapshot's direct part.
+Nodes were started again 4 to 6 s after each loss.
+
+| | `fault-check --seed 9140 --rate 1000`, 600 s | `bench --devices 300000 --seed 9141 --rate 20000`, 600 s |
+|---|---|---|
+| `snapshotLogBytes` | 256 KiB | The default |
+| Longest wait, one node | 1.4 s | 1.3 s |
+| Two nodes | 22 s | 25 s |
+| All three | 22, 22, 23 and 19 s | 37 and 46 s |
+| The client's checks | 7.6 million assertions, no violation | No violation, no undecided command |
+| Audit of the three disks | Clean, 512,863 decisions; the replay matched the client's record | Clean, 12,902,151 decisions, as many as the client received |
+
+The first run ended with one more power loss, and the audit of those disks **failed** on the stored history of eight of the nine replicas. History after the last
+snapshot has no fsync: the open segment ended in zeros up to a 4 KiB boundary, and later segments were empty. Every byte that a snapshot covers was right.
+A start and a stop of the nodes regenerated the rest, and that audit is the one in the table. Accepting gaps after the snapshot (`e8e104c`) was not enough, because
+the zeros then counted as differences. `f7ebe69` is meant to accept those too; the disks were lost before it could be tried on them.
+
 ## After the rewrite of the hot paths
 
-[Performance](../docs/performance.md) has the commands and the headline figures. All deployments ran at once, on separate virtual machines, with
+All deployments ran at once, on separate virtual machines, with
 their data on the plain virtual disk. Percentiles of a part of a run come from adding its per-second histograms.
+
+### Published figures
+
+Commit `d3b20ca` unless stated, with 60 s of warm-up.
+
+| Measure | Seeds | Result |
+|---|---|---|
+| Three pinned local cores, 1 million devices, at `dc927e7` | 305 | p99 60 to 65 ms at 105,000/s, and 64 to 117 ms at 120,000/s |
+| Thirty minutes on 12 machines | 7101 | p99 97 ms, p99.9 586 ms, maximum 2.8 s, oldest quote 2.3 s, 53.6% firm; 690 bytes of live heap per device at the end |
+| Herd on 12; the third run at `78bc48a` | 7102, 7202, 7302 | p99 6.7, 4.7 and 6.4 s; under 100 ms 20, 20 and 10 s later |
+| One of 12 lost | The same | Back in 1.6, 1.4 and 1.5 s; then p99 72, 61 and 44 ms |
+| Supply change | | p99 754 ms for 1,185 feeders, and 807 ms for 1,355 |
+| 99 machines at 400,000, 640,000 and 790,000/s | 7130, 7230, 7330 | p99 61, 84 and 305 ms |
+| Peak, herd and ten of 99 killed | 7430, 7530 | p99 42 and 64 ms, 48 and 39 ms in the herd; back in 1.4 and 1.3 s; clean audits |
+| The markets alone | 7 | 3.9 to 4.0 µs per command, 168 to 274 ms to reprice every market, 437 bytes per device |
+| Other paths on 12 | | Enrolment 17 to 20 s, first orders 44 to 60 s, 20.9 million events in 11 s, HTTPS p50 15 ms and p99 33 ms; a restarted node was ready in 16 s and led after about 100 s |
 
 ### Every run on three machines
 
