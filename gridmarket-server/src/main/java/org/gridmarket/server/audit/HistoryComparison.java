@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.replication.ReplicaDirectories;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Only the first difference is reported.
  */
 final class HistoryComparison implements Closeable {
-    private static final int ZERO_FILL_PROBE_BYTES = 32;
 
     private final Path directory;
     private final Violations violations;
@@ -51,10 +51,8 @@ final class HistoryComparison implements Closeable {
             return;
         }
         ByteBuffer stored = reader.readBytes(startPosition, (int) length).slice();
-        int offset = stored.mismatch(records.getBytes().limit((int) length));
-        if (offset >= 0 && mayHaveLostWrite.test(startPosition + offset) && isZeroFilled(stored.position(offset))) {
-            storedEndPosition = startPosition + offset;
-        } else if (offset >= 0) {
+        ByteBuffer expected = records.getBytes().limit((int) length).slice();
+        if (!stored.equals(expected) && !hasOnlyLostWrites(stored, expected, startPosition)) {
             violations.add(
                     Check.HISTORY,
                     directory + " differs from the replayed events in the " + length + " bytes from position "
@@ -64,9 +62,10 @@ final class HistoryComparison implements Closeable {
     }
 
     /** A file's length can reach the disk before its data, which then reads as zeros. */
-    private static boolean isZeroFilled(ByteBuffer bytes) {
-        int length = Math.min(bytes.remaining(), ZERO_FILL_PROBE_BYTES);
-        return bytes.slice(bytes.position(), length).equals(ByteBuffer.allocate(length));
+    private boolean hasOnlyLostWrites(ByteBuffer stored, ByteBuffer expected, long startPosition) {
+        return IntStream.range(0, stored.limit())
+                .filter(offset -> stored.get(offset) != expected.get(offset))
+                .allMatch(offset -> stored.get(offset) == 0 && mayHaveLostWrite.test(startPosition + offset));
     }
 
     /** Checks that the replica has stored, and so perhaps sent, no event that the log does not produce. */

@@ -226,9 +226,8 @@ public final class ShardReplica {
 
         /**
          * A leader has priority until another replica of the node lags, and then only for ticks and within its budget.
-         * The follower is not raised instead, because a thread that is
-         * inside a long entry cannot raise its own, and would starve. An elected replica that has yet to apply its log
-         * always has priority, because its clients wait for that.
+         * The follower is not raised instead, because a thread that is inside a long entry cannot raise its own, and would
+         * starve. An elected replica that has yet to apply its log always has priority, because its clients wait for that.
          */
         private boolean hasPriority(LogEntry entry) {
             if (leader == null) {
