@@ -34,7 +34,7 @@ absolute targets need 14 evenings, which `tools/evaluate_allocation.py` runs wit
 
 ## Retry-after
 
-A client's window of 32 batches held less than the 3 s that a shard would queue. The window is now 128 batches and the queue 1 s,
+A client's window of 32 batches held less than the 3 s that a shard would queue. The window became 128 batches and the queue 1 s,
 which is also the herd's latency target. The retry delay fell from at most 1,250 to 650 ms, so that a client resumes before its queue
 is empty. The three were measured only together: a herd of 240,000 commands/s on three cores got 13,764 refusals, had no quote older than
 760 ms, and was normal after 7 s.
@@ -63,3 +63,10 @@ case, and its highest rate rose from 24,000 to 32,000. This change has had no in
 
 The next run **failed**: 320,000 commands/s reached a p99 of 2,007 ms with no refusal. The generator sent up to 158 ms late. It is not known
 where the rest of the wait was; a shard that decides 131,072 commands in about a second would again leave the excess in the client.
+
+The window is now 512 batches, which exceeds a shard's queue even when batches are half full. That cause is unconfirmed: in the next run the same herd was
+within capacity, with a p99 of 264 ms. A herd of 640,000/s did get retry-after, but its backlog outlasted the run. Both runs failed; docs/failure-scenarios.md has
+their figures. On earlier builds, 240,000/s got 13,764 refusals and was normal after 7 s, and 70,000/s on one core got 3,707, had a quote 1,085 ms old and was not normal in 30 s.
+
+The generator retries every command, so recovery within 10 s is possible only for a herd under about twice the capacity. Fixed rates cannot stay in that range on
+machines of different speeds. The scenario should measure the capacity first.
