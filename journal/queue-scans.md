@@ -106,8 +106,8 @@ energy after 60 s, as a share of the earlier code's:
 A random start gives every feeder the same chance, but Poisson gaps, and so twice the mean wait of a rotation. Shifting a stale curve by
 the sales, clearing drifted rows twice as often, and three stricter definitions of "prompt" each changed firm energy by under 0.4%.
 
-The sibling probe then took 3.4 s under load, and its fills came in a geometric series. It was not the budget. A parent shared each tick's releases between
-the child that had recalled them and that tick's new requests. Granting before clearing made the slowest of 100 probes 0.75 s, with or without load.
+The sibling probe then took 3.4 s just after load, and its fills came in a geometric series. It was not the budget. A parent shared each tick's releases between
+the child that had recalled them and that tick's new requests. Granting before clearing made the slowest of 100 probes 0.75 s, on a quiet shard and just after load. During load on a cluster, p99 was still 2.1 to 9.5 s.
 
 All of this together, on an idle machine, alternating `7492a19` with `609295e`, three runs each. The later commit also has other rationing rules.
 
