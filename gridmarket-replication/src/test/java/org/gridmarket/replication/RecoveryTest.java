@@ -103,6 +103,8 @@ class RecoveryTest extends ClusterFixture {
         cluster.stopNodes("b");
         cluster.rollBackDisk("b");
         cluster.getNode("a").log().reportCorruption("a damaged history record");
+        // The replica stops asynchronously, and until then could still send its entries to c.
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().contains(", to repair"));
         cluster.reconnectNode("c");
         cluster.startNodes("b");
 
