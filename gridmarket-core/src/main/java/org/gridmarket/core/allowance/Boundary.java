@@ -224,10 +224,11 @@ public final class Boundary {
         }
         if (signal.prices != null) {
             copyPrices(0, horizon.getSlotCount(), listener);
-        }
-        for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
-            // The slot may have entered the horizon after its price arrived.
-            copyPrices(Horizon.toSlot(row), Horizon.toSlot(row) + 1, listener);
+        } else {
+            for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
+                // The slot may have entered the horizon after its price arrived.
+                copyPrices(Horizon.toSlot(row), Horizon.toSlot(row) + 1, listener);
+            }
         }
         return changedRows;
     }

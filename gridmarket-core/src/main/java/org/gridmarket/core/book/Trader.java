@@ -87,7 +87,6 @@ final class Trader {
      */
     int reduce(int order, int fill, long watts, FillKind kind) {
         int slot = horizon.getSlot(schedule.getStart(fill));
-        book.prefetchSlot(slot);
         long reducedWatts = Math.min(watts, schedule.getWatts(fill));
         reducedWatts = Math.min(reducedWatts, getReducibleWatts(order, fill, kind));
         if (reducedWatts <= 0) {

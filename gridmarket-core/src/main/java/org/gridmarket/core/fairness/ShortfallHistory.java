@@ -80,8 +80,10 @@ public final class ShortfallHistory {
 
     /** Takes {@code penaltyWh} off the home's unserved energy, which may become negative. */
     void applyPenalty(int home, Direction direction, long penaltyWh) {
-        homes.set(home, UNSERVED_WH + direction.getIndex(), (int)
-                Math.max(-Integer.MAX_VALUE, getUnservedWh(home, direction) - penaltyWh));
+        homes.set(
+                home,
+                UNSERVED_WH + direction.getIndex(),
+                IntegerMath.saturate(getUnservedWh(home, direction) - penaltyWh));
     }
 
     /** Applies one day's decay, of which {@code decayPermille} is the homes'. */

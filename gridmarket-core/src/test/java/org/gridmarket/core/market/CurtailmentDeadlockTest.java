@@ -77,9 +77,7 @@ class CurtailmentDeadlockTest {
 
     @Test
     void deadlockLastsUntilCurtailedHeadroomIsReleased() {
-        TestGrid grid = GridBuilder.describeTree(10_000, 40_000, 40_000)
-                .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
-                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+        TestGrid grid = describeTreeWithoutCurtailmentDelay()
                 .addNode("buyers", "gsp", 2500)
                 .addNode("sellers", "gsp", 3000)
                 .addDevices("buyers", "e")
@@ -107,9 +105,7 @@ class CurtailmentDeadlockTest {
 
     @Test
     void repayingRetainedCapacityOrdersNoOppositeCut() {
-        TestGrid grid = GridBuilder.describeTree(10_000, 40_000, 40_000)
-                .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
-                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+        TestGrid grid = describeTreeWithoutCurtailmentDelay()
                 .addNode("sellers", "gsp", 40_000)
                 .addDevices("sellers", "f")
                 .assignShard("substation", 1)
@@ -162,5 +158,11 @@ class CurtailmentDeadlockTest {
         assertThat(grid.listMarketIds())
                 .noneMatch(id -> grid.getChangeStatus(id).isPending());
         grid.finishAudit();
+    }
+
+    private static GridBuilder describeTreeWithoutCurtailmentDelay() {
+        return GridBuilder.describeTree(10_000, 40_000, 40_000)
+                .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0);
     }
 }
