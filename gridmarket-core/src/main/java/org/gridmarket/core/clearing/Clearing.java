@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
@@ -36,7 +35,12 @@ public final class Clearing implements Allocator {
     private final CurveSums sums;
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
-    private Child[] children = new Child[0];
+
+    // These are sized for the children, and are replaced when one is added.
+    private Child[] children;
+    private Escrow escrow;
+    private DeadlockDetector deadlocks;
+    private SummaryWriter summaries;
     private SignalWriter signals;
 
     private final BitSet rowsToReport = new BitSet();
@@ -54,7 +58,7 @@ public final class Clearing implements Allocator {
         outlook = new ScarcityOutlook(boundary);
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
-        signals = new SignalWriter(boundary, quotes, outlook, children, sums);
+        linkChildren(List.of());
     }
 
     public void addChildren(List<String> childIds) {
@@ -68,7 +72,10 @@ public final class Clearing implements Allocator {
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
-        signals = new SignalWriter(boundary, quotes, outlook, children, sums);
+        escrow = new Escrow(boundary, children);
+        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
+        summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
+        signals = new SignalWriter(boundary, quotes, outlook, children, sums, escrow, deadlocks);
     }
 
     public List<String> listChildIds() {
@@ -195,10 +202,7 @@ public final class Clearing implements Allocator {
     @Override
     public void report() {
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
-            // A change in one row can start or end the deadlock of both.
-            if (boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0
-                    || signals.deadlocks.isSignalled(Horizon.toOppositeRow(row))
-                    || signals.deadlocks.isSubtreeDeadlocked(row)) {
+            if (deadlocks.affectsOppositeRow(row)) {
                 invalidate(row);
                 invalidate(Horizon.toOppositeRow(row));
             }
@@ -211,7 +215,7 @@ public final class Clearing implements Allocator {
         reviewing = false;
         if (headerChanged) {
             headerChanged = false;
-            sumHeaders();
+            summaries.writeHeader();
         }
     }
 
@@ -220,47 +224,7 @@ public final class Clearing implements Allocator {
         if (boundary.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
             schedule.requestClearing(row);
         }
-        sum.add(Summary.DEADLOCK_COUNT, signals.deadlocks.isDeadlocked(row) ? 1 : 0);
-        capFloor(row);
-        sum.applyCapacity(boundary, row);
-        if (reviewing
-                || horizon.isRanked(Horizon.toSlot(row))
-                || sums.hasPendingRelease(row)
-                || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
-                || sum.passesDeadband(boundary, row)) {
-            signals.planner.collectQueues(row, sum);
-            sum.writeSummary(boundary.getLink(), row);
-        }
-        if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
-            boundary.releaseUnused(row, Math.max(getExposure(row), sum.get(Summary.FLOOR)));
-        }
-    }
-
-    /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
-    private void capFloor(int row) {
-        long floor = sum.get(Summary.FLOOR);
-        Capacity capacity = boundary.getCapacity();
-        long capacityWatts = Math.max(
-                capacity.getWatts(row), sum.get(Summary.DEADLOCK_COUNT) > 0 ? capacity.getRetainedWatts(row) : 0);
-        if (floor > capacityWatts) {
-            long committedWatts = Math.max(getExposure(row), sum.get(Summary.POSITION));
-            sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
-        }
-    }
-
-    private void sumHeaders() {
-        long[] totals = new long[Summary.Header.LENGTH];
-        totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
-        for (Child child : children) {
-            long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
-            totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
-            for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
-                totals[field] += child.getLink().getIncomingHeader(field);
-            }
-        }
-        for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
-            boundary.getLink().setOutgoingHeader(field, totals[field]);
-        }
+        summaries.writeRow(row, sum, reviewing);
     }
 
     @Override
@@ -296,7 +260,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public long getExposure(int row) {
-        return signals.escrow.sumAllowances(row);
+        return escrow.sumAllowances(row);
     }
 
     @Override

@@ -44,8 +44,15 @@ final class DeadlockDetector {
         return sums.get(row, Summary.DEADLOCK_COUNT) > 0 || isDeadlocked(row);
     }
 
+    /** Returns whether a change in {@code row} can start or end a deadlock, which applies to both rows of its slot. */
+    boolean affectsOppositeRow(int row) {
+        return boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0
+                || isSignalled(Horizon.toOppositeRow(row))
+                || isSubtreeDeadlocked(row);
+    }
+
     /** Returns whether the children have been told of a deadlock in {@code row}. */
-    boolean isSignalled(int row) {
+    private boolean isSignalled(int row) {
         return children.length > 0 && (children[0].getLink().getOutgoing(row, Signal.TERMS) & Signal.DEADLOCKED) != 0;
     }
 

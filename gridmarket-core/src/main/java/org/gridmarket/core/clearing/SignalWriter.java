@@ -14,9 +14,9 @@ import org.gridmarket.core.time.Horizon;
 
 /** Turns a parent's summed curves into its children's targets, terms and grants. It holds scratch space only. */
 final class SignalWriter {
-    final TargetPlanner planner;
-    final Escrow escrow;
-    final DeadlockDetector deadlocks;
+    private final TargetPlanner planner;
+    private final Escrow escrow;
+    private final DeadlockDetector deadlocks;
 
     private final Boundary boundary;
     private final Horizon horizon;
@@ -26,16 +26,23 @@ final class SignalWriter {
     private final CurveSums sums;
     private final Curve scratchCurve = new Curve();
 
-    SignalWriter(Boundary boundary, QuoteHistory quotes, ScarcityOutlook outlook, Child[] children, CurveSums sums) {
+    SignalWriter(
+            Boundary boundary,
+            QuoteHistory quotes,
+            ScarcityOutlook outlook,
+            Child[] children,
+            CurveSums sums,
+            Escrow escrow,
+            DeadlockDetector deadlocks) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.outlook = outlook;
         this.children = children;
         this.sums = sums;
+        this.escrow = escrow;
+        this.deadlocks = deadlocks;
         horizon = boundary.getHorizon();
         planner = new TargetPlanner(children);
-        escrow = new Escrow(boundary, children);
-        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
     }
 
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */

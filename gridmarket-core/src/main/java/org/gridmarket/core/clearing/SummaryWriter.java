@@ -1,0 +1,73 @@
+package org.gridmarket.core.clearing;
+
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
+
+/** Turns a parent's summed curves into its own summary and releases. It holds scratch space only. */
+final class SummaryWriter {
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Child[] children;
+    private final CurveSums sums;
+    private final Escrow escrow;
+    private final DeadlockDetector deadlocks;
+    private final TargetPlanner planner;
+
+    SummaryWriter(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow, DeadlockDetector deadlocks) {
+        this.boundary = boundary;
+        this.children = children;
+        this.sums = sums;
+        this.escrow = escrow;
+        this.deadlocks = deadlocks;
+        horizon = boundary.getHorizon();
+        planner = new TargetPlanner(children);
+    }
+
+    /** Caps {@code sum}, writes it if {@code exact} or past the deadband, and releases recalled allowance. */
+    void writeRow(int row, Curve sum, boolean exact) {
+        sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
+        capFloor(row, sum);
+        sum.applyCapacity(boundary, row);
+        if (exact
+                || horizon.isRanked(Horizon.toSlot(row))
+                || sums.hasPendingRelease(row)
+                || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
+                || sum.passesDeadband(boundary, row)) {
+            planner.collectQueues(row, sum);
+            sum.writeSummary(boundary.getLink(), row);
+        }
+        if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
+            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), sum.get(Summary.FLOOR)));
+        }
+    }
+
+    /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
+    private void capFloor(int row, Curve sum) {
+        long floor = sum.get(Summary.FLOOR);
+        Capacity capacity = boundary.getCapacity();
+        long capacityWatts = Math.max(
+                capacity.getWatts(row), sum.get(Summary.DEADLOCK_COUNT) > 0 ? capacity.getRetainedWatts(row) : 0);
+        if (floor > capacityWatts) {
+            long committedWatts = Math.max(escrow.sumAllowances(row), sum.get(Summary.POSITION));
+            sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
+        }
+    }
+
+    void writeHeader() {
+        long[] totals = new long[Summary.Header.LENGTH];
+        totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
+        for (Child child : children) {
+            long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
+            totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
+            for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
+                totals[field] += child.getLink().getIncomingHeader(field);
+            }
+        }
+        for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
+            boundary.getLink().setOutgoingHeader(field, totals[field]);
+        }
+    }
+}
