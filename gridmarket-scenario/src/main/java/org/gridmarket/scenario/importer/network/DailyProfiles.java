@@ -44,6 +44,7 @@ final class DailyProfiles {
                 options.generationProfiles(),
                 injections.stream().filter(injection -> injection.kind() != InjectionKind.LOAD),
                 notes);
+        reportConstantGenerators(injections, notes);
     }
 
     List<BaseLoad> computeBaseLoad(List<Injection> injections) {
@@ -69,6 +70,22 @@ final class DailyProfiles {
             case SOLAR -> watts * options.solarFactor() * LoadShapes.computeSolar(millis);
             case OTHER_GENERATION -> watts;
         };
+    }
+
+    /** Generation adds import headroom, so an assumed output must not go unnoticed. */
+    private void reportConstantGenerators(List<Injection> injections, Consumer<String> notes) {
+        List<Injection> generators = injections.stream()
+                .filter(injection -> injection.kind() == InjectionKind.OTHER_GENERATION
+                        && !factorsByColumn.containsKey(getColumn(injection)))
+                .toList();
+        double watts = -generators.stream()
+                .mapToDouble(generator -> computeWatts(generator, 0))
+                .sum();
+        if (watts > 0) {
+            notes.accept("constant output of " + Math.round(watts / 1000) + " kW is assumed for " + generators.size()
+                    + " generator(s) without a profile, such as '"
+                    + generators.get(0).name() + "'; see --generation-profiles and --generation-scale");
+        }
     }
 
     private void readProfiles(@Nullable Path file, Stream<Injection> injections, Consumer<String> notes) {

@@ -64,7 +64,7 @@ public final class NetworkImporter {
      */
     public static Scenario importNetwork(Path path, Options options, Consumer<String> notes) {
         PowerModel model = Files.isDirectory(path)
-                ? SimBenchReader.readModel(path, notes)
+                ? SimBenchReader.readModel(path, options.baseLoad().generationProfiles(), notes)
                 : PandapowerReader.readModel(path, notes);
         if (model.sources().isEmpty()) {
             throw new InvalidInputException(path + ": the model has no external grid in service");

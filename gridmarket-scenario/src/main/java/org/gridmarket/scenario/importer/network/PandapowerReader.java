@@ -132,8 +132,7 @@ final class PandapowerReader {
             addSource(row);
         } else {
             addInjection(
-                    row,
-                    row.getText("type").equalsIgnoreCase("PV") ? InjectionKind.SOLAR : InjectionKind.OTHER_GENERATION);
+                    row, InjectionKind.classifyGenerator(row.getText("type")).orElse(InjectionKind.OTHER_GENERATION));
         }
     }
 

@@ -2,6 +2,8 @@ package org.gridmarket.scenario.importer.network;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.gridmarket.core.network.DeviceKind;
 
 /** The in-service elements of a bus-branch model, in any file format. Open switches and branches are left out. */
@@ -49,7 +51,18 @@ record PowerModel(
     enum InjectionKind {
         LOAD,
         SOLAR,
-        OTHER_GENERATION
+        OTHER_GENERATION;
+
+        private static final Pattern SOLAR_NAME = Pattern.compile("pv|solar|photovoltaic", Pattern.CASE_INSENSITIVE);
+        private static final Pattern OTHER_NAME = Pattern.compile("wind|wp|biomass|bm|hydro", Pattern.CASE_INSENSITIVE);
+
+        /** Returns the kind that the start of a generator's type or profile name implies, if any. */
+        static Optional<InjectionKind> classifyGenerator(String name) {
+            if (SOLAR_NAME.matcher(name).lookingAt()) {
+                return Optional.of(SOLAR);
+            }
+            return OTHER_NAME.matcher(name).lookingAt() ? Optional.of(OTHER_GENERATION) : Optional.empty();
+        }
     }
 
     /** An inflexible load or generator. {@code profile} names its time series, and is empty if it has none. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
@@ -20,6 +21,7 @@ import org.gridmarket.scenario.csv.ProblemHandler;
 import org.gridmarket.scenario.importer.network.PowerModel.Branch;
 import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
 import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a directory of SimBench CSV tables. */
 final class SimBenchReader {
@@ -32,15 +34,17 @@ final class SimBenchReader {
     }
 
     private final Path directory;
+    private final @Nullable Path generationProfiles;
     private final PowerModel model = new PowerModel();
     private final Map<String, Double> kilovoltsByBus = new HashMap<>();
 
-    private SimBenchReader(Path directory) {
+    private SimBenchReader(Path directory, @Nullable Path generationProfiles) {
         this.directory = directory;
+        this.generationProfiles = generationProfiles;
     }
 
-    static PowerModel readModel(Path directory, Consumer<String> notes) {
-        SimBenchReader reader = new SimBenchReader(directory);
+    static PowerModel readModel(Path directory, @Nullable Path generationProfiles, Consumer<String> notes) {
+        SimBenchReader reader = new SimBenchReader(directory, generationProfiles);
         reader.readBuses();
         reader.readLines();
         reader.readTransformers();
@@ -127,14 +131,7 @@ final class SimBenchReader {
             }
         });
         readTable(
-                "RES",
-                List.of("id", "node", "type", "pRES"),
-                row -> addInjection(
-                        row,
-                        row.getText("type").toUpperCase(Locale.ROOT).startsWith("PV")
-                                ? InjectionKind.SOLAR
-                                : InjectionKind.OTHER_GENERATION,
-                        "pRES"));
+                "RES", List.of("id", "node", "type", "pRES"), row -> addInjection(row, readGeneratorKind(row), "pRES"));
         readTable(
                 "PowerPlant",
                 List.of("id", "node", "pPP"),
@@ -144,6 +141,22 @@ final class SimBenchReader {
             model.units()
                     .add(new FlexibleUnit(row.getId("id"), readBus(row, "node"), DeviceKind.BATTERY, watts, watts));
         });
+    }
+
+    /** The type decides the daily shape, so an unknown one is an error unless the profile file supplies the shape. */
+    private InjectionKind readGeneratorKind(CsvTable row) {
+        String profile = row.getText("profile");
+        Optional<InjectionKind> kind =
+                InjectionKind.classifyGenerator(row.getText("type")).or(() -> InjectionKind.classifyGenerator(profile));
+        if (kind.isEmpty()
+                && (generationProfiles == null
+                        || CsvTable.findColumns(generationProfiles, List.of(profile))
+                                .isEmpty())) {
+            throw row.createError(
+                    "type",
+                    "expected a type that starts with PV, Wind, Biomass or Hydro, or a profile that is a column of --generation-profiles");
+        }
+        return kind.orElse(InjectionKind.OTHER_GENERATION);
     }
 
     private void addInjection(CsvTable row, InjectionKind kind, String powerColumn) {

@@ -92,10 +92,46 @@ class NetworkImporterTest {
         TestFiles.writeFile(directory, "res.csv", "id;node;type;pRES\nroof;bus;pv;0.01\n");
         TestFiles.writeFile(directory, "load.csv", "id;node;profile;pLoad\npump;bus;air_semi;0.002\n");
 
-        PowerModel model = SimBenchReader.readModel(directory, notes::add);
+        PowerModel model = SimBenchReader.readModel(directory, null, notes::add);
 
         assertThat(model.injections()).map(PowerModel.Injection::kind).containsExactly(PowerModel.InjectionKind.SOLAR);
         assertThat(model.units()).map(PowerModel.FlexibleUnit::kind).containsExactly(DeviceKind.HEAT_PUMP);
+    }
+
+    @Test
+    void takesAGeneratorsKindFromItsProfileNameIfItsTypeIsUnknown() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;0.4\n");
+        TestFiles.writeFile(directory, "RES.csv", "id;node;type;profile;pRES\nstreet;bus;lv_RES;PV3;0.01\n");
+
+        assertThat(SimBenchReader.readModel(directory, null, notes::add).injections())
+                .map(PowerModel.Injection::kind)
+                .containsExactly(PowerModel.InjectionKind.SOLAR);
+    }
+
+    @Test
+    void rejectsAnUnknownGeneratorTypeUnlessTheProfileFileHasItsColumn() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;0.4\n");
+        TestFiles.writeFile(directory, "RES.csv", "id;node;type;profile;pRES\nbay;bus;Tidal;T1;0.01\n");
+        Path matchingFile = TestFiles.writeFile(directory, "matching.csv", "time;T1\n");
+        Path otherFile = TestFiles.writeFile(directory, "other.csv", "time;T2\n");
+
+        assertThatThrownBy(() -> SimBenchReader.readModel(directory, null, notes::add))
+                .hasMessageContainingAll("RES.csv", "row 2", "type", "Tidal");
+        assertThatThrownBy(() -> SimBenchReader.readModel(directory, otherFile, notes::add))
+                .hasMessageContaining("Tidal");
+        assertThat(SimBenchReader.readModel(directory, matchingFile, notes::add).injections())
+                .hasSize(1);
+    }
+
+    @Test
+    void reportsGeneratorsThatAreAssumedConstant() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;0.4\n");
+        TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;bus\n");
+        TestFiles.writeFile(directory, "RES.csv", "id;node;type;pRES\nroof;bus;PV;0.01\nturbine;bus;Wind_MV;2\n");
+
+        NetworkImporter.importNetwork(directory, NetworkImporter.Options.DEFAULTS, notes::add);
+
+        assertThat(notes).singleElement().asString().contains("constant output of 2000 kW", "1 generator", "'turbine'");
     }
 
     @Test
