@@ -9,13 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketDefinition;
 
 /**
- * Assigns markets to shards, balanced by device count. A group, which is a parent with its feeders, goes whole to the
+ * Assigns markets to shards, balanced by device count and {@link ParentCosts}. A group, which is a parent with its feeders, goes whole to the
  * least loaded shard if it fits there, largest group first. A group that does not fit fills that shard and continues
  * on the next least loaded one.
  */
@@ -29,6 +30,8 @@ public final class MarketPlacer {
     private final Map<Integer, ShardLoad> loadsByShardId = new LinkedHashMap<>();
     private final Map<String, ShardLoad> shardsByMarketId = new HashMap<>();
     private final double meanWeight;
+    private final double meanOwnWeight;
+    private final ParentCosts parentCosts;
 
     private static final class ShardLoad {
         final int shardId;
@@ -40,9 +43,13 @@ public final class MarketPlacer {
         }
     }
 
-    private MarketPlacer(List<Integer> shardIds, long totalWeight) {
+    private MarketPlacer(List<Integer> shardIds, List<MarketDefinition> markets) {
         shardIds.forEach(shardId -> loadsByShardId.put(shardId, new ShardLoad(shardId)));
-        meanWeight = (double) totalWeight / shardIds.size();
+        parentCosts = new ParentCosts(shardIds.size());
+        markets.forEach(
+                market -> parentCosts.addChild(market.getParentId(), market.getKind() == MarketDefinition.Kind.FEEDER));
+        meanOwnWeight = markets.stream().mapToDouble(MarketPlacer::getOwnWeight).sum() / shardIds.size();
+        meanWeight = (double) sumWeights(markets) / shardIds.size();
     }
 
     /** Returns an assignment for each of {@code markets}, in the same order. The result is deterministic. */
@@ -59,9 +66,9 @@ public final class MarketPlacer {
                         .add(0, market);
             }
         }
-        MarketPlacer placer = new MarketPlacer(shardIds, sumWeights(markets));
+        MarketPlacer placer = new MarketPlacer(shardIds, markets);
         groupsByParentId.values().stream()
-                .map(group -> Map.entry(sumWeights(group), group))
+                .map(group -> Map.entry(placer.sumWeights(group), group))
                 .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
                 .forEachOrdered(entry -> placer.placeGroup(entry.getValue(), entry.getKey()));
         return markets.stream().map(placer::getAssignment).toList();
@@ -70,15 +77,16 @@ public final class MarketPlacer {
     /** Assigns one more market: to its parent's shard if it fits there, and otherwise to the least loaded shard. */
     public static MarketAssignment placeMarket(
             MarketDefinition market, Collection<MarketAssignment> assignments, List<Integer> shardIds) {
-        long placedWeight =
-                sumWeights(assignments.stream().map(MarketAssignment::getMarket).toList());
-        MarketPlacer placer = new MarketPlacer(shardIds, placedWeight + getWeight(market));
+        MarketPlacer placer = new MarketPlacer(
+                shardIds,
+                Stream.concat(assignments.stream().map(MarketAssignment::getMarket), Stream.of(market))
+                        .toList());
         for (MarketAssignment assignment : assignments) {
             placer.assignMarket(
                     assignment.getMarket(), Objects.requireNonNull(placer.loadsByShardId.get(assignment.getShardId())));
         }
         ShardLoad shard = placer.shardsByMarketId.get(market.getParentId());
-        if (shard == null || !placer.hasCapacity(shard, getWeight(market))) {
+        if (shard == null || !placer.hasCapacity(shard, placer.getWeight(market))) {
             shard = placer.findLeastLoadedShard();
         }
         placer.assignMarket(market, shard);
@@ -120,11 +128,15 @@ public final class MarketPlacer {
                 .build();
     }
 
-    private static long sumWeights(List<MarketDefinition> markets) {
-        return markets.stream().mapToLong(MarketPlacer::getWeight).sum();
+    private long sumWeights(List<MarketDefinition> markets) {
+        return markets.stream().mapToLong(this::getWeight).sum();
     }
 
-    private static long getWeight(MarketDefinition market) {
+    private long getWeight(MarketDefinition market) {
+        return getOwnWeight(market) + (long) (meanOwnWeight * parentCosts.computeShardShare(market.getId()));
+    }
+
+    private static long getOwnWeight(MarketDefinition market) {
         return MARKET_WEIGHT + Integer.toUnsignedLong(market.getDeviceCount());
     }
 }
