@@ -6,12 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
-import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.server.rebalancing.ClusterLoad;
+import org.gridmarket.server.rebalancing.LoadSampler;
+import org.gridmarket.server.rebalancing.MachineLoad;
 import org.gridmarket.server.rebalancing.MarketLoad;
 import org.gridmarket.server.rebalancing.MarketMover;
 import org.gridmarket.server.rebalancing.PlannedMove;
@@ -57,7 +58,8 @@ final class MoveCommands {
 
     @Command(
             name = "rebalance",
-            description = "Measures the load of each market, and moves markets to even out the shards.")
+            description =
+                    "Measures each market's load and each machine's speed, and moves markets to even out the utilization.")
     static final class Rebalance extends ClusterAction {
         @Option(names = "--dry-run", description = "Prints the plan and moves nothing.")
         private boolean dryRun;
@@ -65,14 +67,18 @@ final class MoveCommands {
         @Option(
                 names = "--sample-seconds",
                 paramLabel = "S",
-                description = "How long to measure event rates; 0 balances by size alone (default: ${DEFAULT-VALUE}).")
+                description =
+                        "How long to measure event rates and CPU utilization; 0 balances by size alone (default: ${DEFAULT-VALUE}).")
         private int sampleSeconds = 10;
 
         @Option(
                 names = "--tolerance-percent",
                 paramLabel = "P",
-                description = "How far a shard's load may be from the mean (default: ${DEFAULT-VALUE}).")
+                description = "How far a shard's load may be from its target (default: ${DEFAULT-VALUE}).")
         private int tolerancePercent = 10;
+
+        @Option(names = "--ignore-cpu", description = "Assumes that all machines are equally fast.")
+        private boolean ignoresCpu;
 
         @Mixin
         private ClusterOption cluster;
@@ -82,30 +88,35 @@ final class MoveCommands {
             Limits.checkRange("--sample-seconds", sampleSeconds, 0, 3600);
             Limits.checkRange("--tolerance-percent", tolerancePercent, 1, 99);
             try (GridClient client = GridClient.create(cluster.readClusterFile())) {
-                MarketMover mover = new MarketMover(client);
-                List<MarketLoad> markets = mover.measureLoads(Duration.ofSeconds(sampleSeconds));
-                if (markets.isEmpty()) {
+                ClusterLoad load = LoadSampler.measureLoad(client, Duration.ofSeconds(sampleSeconds));
+                if (load.markets().isEmpty()) {
                     throw new InvalidInputException("the cluster has no markets");
                 }
-                Set<Integer> shardIds = Futures.await(client.getQueries().getRoutingTable())
-                        .shards()
-                        .keySet();
-                List<PlannedMove> moves = RebalancePlanner.planMoves(markets, shardIds, tolerancePercent / 100.0);
-                printLoads(output, shardIds, markets, moves);
+                if (ignoresCpu) {
+                    load = new ClusterLoad(load.shardIds(), load.markets(), List.of());
+                }
+                Map<Integer, Double> capacitiesByShardId = load.estimateCapacities();
+                List<PlannedMove> moves =
+                        RebalancePlanner.planMoves(load.markets(), capacitiesByShardId, tolerancePercent / 100.0);
+                printLoads(output, load, capacitiesByShardId, moves);
                 if (moves.isEmpty()) {
                     output.println("No move is needed, or none would help.");
                 }
                 if (dryRun) {
                     moves.forEach(move -> output.println("Would move " + describeMove(move)));
                 }
-                return dryRun || runMoves(output, mover, moves);
+                return dryRun || runMoves(output, new MarketMover(client), moves);
             }
         }
     }
 
     private static void printLoads(
-            PrintWriter output, Set<Integer> shardIds, List<MarketLoad> markets, List<PlannedMove> moves) {
-        double percentPerWeight = 100.0 * shardIds.size() / MarketLoad.sumWeights(markets);
+            PrintWriter output, ClusterLoad load, Map<Integer, Double> capacitiesByShardId, List<PlannedMove> moves) {
+        List<MarketLoad> markets = load.markets();
+        double totalPercent = 100.0 * capacitiesByShardId.size();
+        double percentPerWeight = totalPercent / MarketLoad.sumWeights(markets);
+        double percentPerCapacity =
+                totalPercent / capacitiesByShardId.values().stream().reduce(0.0, Double::sum);
         Map<Integer, List<MarketLoad>> marketsByShardId =
                 markets.stream().collect(Collectors.groupingBy(MarketLoad::shardId));
         Map<Integer, Double> weightChanges = new HashMap<>();
@@ -113,20 +124,31 @@ final class MoveCommands {
             weightChanges.merge(move.sourceShardId(), -MarketLoad.sumWeights(move.markets()), Double::sum);
             weightChanges.merge(move.destinationShardId(), MarketLoad.sumWeights(move.markets()), Double::sum);
         }
-        output.println("SHARD  MARKETS   DEVICES  EVENTS/S   LOAD  PLANNED");
-        for (int shardId : shardIds) {
+        output.println("SHARD  MARKETS   DEVICES  EVENTS/S   CPU   LOAD  TARGET  PLANNED");
+        capacitiesByShardId.forEach((shardId, capacity) -> {
             List<MarketLoad> hosted = marketsByShardId.getOrDefault(shardId, List.of());
             double weight = MarketLoad.sumWeights(hosted);
             output.printf(
                     Locale.ROOT,
-                    "%5d %8d %9d %9.0f %5.0f%% %7.0f%%%n",
+                    "%5d %8d %9d %9.0f %5s %5.0f%% %6.0f%% %7.0f%%%n",
                     shardId,
                     hosted.size(),
                     hosted.stream().mapToLong(MarketLoad::deviceCount).sum(),
                     hosted.stream().mapToDouble(MarketLoad::eventsPerSecond).sum(),
+                    formatUtilization(load, shardId),
                     weight * percentPerWeight,
+                    capacity * percentPerCapacity,
                     (weight + weightChanges.getOrDefault(shardId, 0.0)) * percentPerWeight);
-        }
+        });
+    }
+
+    private static String formatUtilization(ClusterLoad load, int shardId) {
+        return load.machines().stream()
+                .filter(machine -> machine.replicaShardIds().contains(shardId))
+                .map(MachineLoad::utilization)
+                .max(Double::compare)
+                .map(utilization -> Math.round(100 * utilization) + "%")
+                .orElse("-");
     }
 
     private static boolean runMoves(PrintWriter output, MarketMover mover, List<PlannedMove> moves)

@@ -3,28 +3,21 @@ package org.gridmarket.server.rebalancing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.control.GetMoveRequest;
-import org.gridmarket.protocol.control.ListMarketLoadsRequest;
-import org.gridmarket.protocol.control.ListMarketLoadsResponse;
-import org.gridmarket.protocol.control.MarketCounters;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 
-/** Measures load and runs moves from outside the cluster, with an operator's client. Its methods block. */
+/** Runs moves from outside the cluster, with an operator's client. Its methods block. */
 public final class MarketMover {
     private static final long POLL_INTERVAL_MILLIS = 25;
 
@@ -35,36 +28,6 @@ public final class MarketMover {
 
     public MarketMover(GridClient client) {
         this.client = client;
-    }
-
-    /** Returns each market's size, and its event rate over {@code interval}, in the order of the routing table. */
-    public List<MarketLoad> measureLoads(Duration interval) throws InterruptedException {
-        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
-        Map<String, MarketCounters> before = readCounters(table);
-        long startNanos = System.nanoTime();
-        Thread.sleep(interval.toMillis());
-        Map<String, MarketCounters> after = interval.isZero() ? before : readCounters(table);
-        double elapsedSeconds = (double) (System.nanoTime() - startNanos + 1) / 1e9;
-        List<MarketLoad> loads = new ArrayList<>();
-        for (RoutingTable.Market market : table.markets().values()) {
-            // A market that is in transit at either reading counts as idle.
-            MarketCounters last = after.getOrDefault(
-                    market.id(), before.getOrDefault(market.id(), MarketCounters.getDefaultInstance()));
-            long eventCount = Math.max(
-                    0,
-                    last.getEventCount()
-                            - before.getOrDefault(market.id(), last).getEventCount());
-            String groupId = market.kind() == NodeKind.FEEDER
-                    ? Objects.requireNonNullElse(market.parentId(), market.id())
-                    : market.id();
-            loads.add(new MarketLoad(
-                    market.id(),
-                    groupId,
-                    market.shardId(),
-                    last.getDeviceCount(),
-                    (double) eventCount / elapsedSeconds));
-        }
-        return loads;
     }
 
     /** Plans the moves of named markets, and with {@code includesFeeders} of their feeders, to one shard. */
@@ -80,7 +43,7 @@ public final class MarketMover {
                 throw new InvalidInputException("market '" + marketId + "' is unknown");
             }
         }
-        List<MarketLoad> markets = measureLoads(Duration.ZERO).stream()
+        List<MarketLoad> markets = LoadSampler.measureLoad(client, Duration.ZERO).markets().stream()
                 .filter(market ->
                         ids.contains(market.marketId()) || (includesFeeders && ids.contains(market.groupId())))
                 .toList();
@@ -134,19 +97,5 @@ public final class MarketMover {
                 GetMoveRequest.newBuilder()
                         .setMarketId(move.markets().get(0).marketId())
                         .build()));
-    }
-
-    private Map<String, MarketCounters> readCounters(RoutingTable table) {
-        List<CompletableFuture<ListMarketLoadsResponse>> responses = table.shards().keySet().stream()
-                .map(shardId -> client.callLeader(
-                        shardId,
-                        RebalancingGrpc.getListMarketLoadsMethod(),
-                        ListMarketLoadsRequest.newBuilder().setShardId(shardId).build()))
-                .toList();
-        Map<String, MarketCounters> countersByMarketId = new HashMap<>();
-        responses.forEach(response -> Futures.await(response)
-                .getMarketsList()
-                .forEach(counters -> countersByMarketId.put(counters.getMarketId(), counters)));
-        return countersByMarketId;
     }
 }

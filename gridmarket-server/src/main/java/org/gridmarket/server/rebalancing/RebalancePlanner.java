@@ -1,7 +1,6 @@
 package org.gridmarket.server.rebalancing;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,43 +12,56 @@ import java.util.function.BiPredicate;
 import org.gridmarket.core.Limits;
 
 /**
- * Plans few moves that bring each shard's load within a tolerance of the mean. A <i>group</i> is a parent with its
+ * Plans few moves that bring each shard's load within a tolerance of its target, which is proportional to its
+ * capacity. A <i>group</i> is a parent with its
  * feeders, and a <i>part</i> is the markets of a group on one shard.
  *
- * <p>Load passes from the heaviest shards to the lightest: first as whole parts, and as single feeders only where no
- * part fits. Each transfer lowers the sum of the squared loads, so the search ends. Last, a split group is reunited
+ * <p>Load passes from the shards furthest above their targets to the one furthest below:
+ * first as whole parts, and as single feeders only where no
+ * part fits. Each transfer lowers the sum of the squared deviations, so the search ends. Last, a split group is reunited
  * where that keeps both shards within the tolerance.
  */
 public final class RebalancePlanner {
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Shard> shardsByMarketId = new HashMap<>();
-    private final double meanWeight;
-    private final double toleranceWeight;
+    private final double tolerance;
 
     private static final class Shard {
         final int id;
+        final double targetWeight;
         final Map<String, List<MarketLoad>> partsByGroupId = new TreeMap<>();
         double weight;
         int marketCount;
 
-        Shard(int id) {
+        Shard(int id, double targetWeight) {
             this.id = id;
+            this.targetWeight = targetWeight;
+        }
+
+        double computeExcessWeight() {
+            return weight - targetWeight;
+        }
+
+        /** Returns the deviation from the target after adding {@code addedWeight}, as a share of the target. */
+        double computeDeviation(double addedWeight) {
+            return (computeExcessWeight() + addedWeight) / targetWeight;
         }
     }
 
-    private RebalancePlanner(List<MarketLoad> markets, Collection<Integer> shardIds, double tolerance) {
-        meanWeight = MarketLoad.sumWeights(markets) / shardIds.size();
-        toleranceWeight = meanWeight * tolerance;
+    private RebalancePlanner(List<MarketLoad> markets, Map<Integer, Double> capacitiesByShardId, double tolerance) {
+        this.tolerance = tolerance;
+        double weightPerCapacity = MarketLoad.sumWeights(markets)
+                / capacitiesByShardId.values().stream().reduce(0.0, Double::sum);
         Map<Integer, Shard> shardsById = new TreeMap<>();
-        shardIds.forEach(id -> shardsById.put(id, new Shard(id)));
+        capacitiesByShardId.forEach((id, capacity) -> shardsById.put(id, new Shard(id, capacity * weightPerCapacity)));
         shards.addAll(shardsById.values());
         markets.forEach(market -> assignMarket(market, Objects.requireNonNull(shardsById.get(market.shardId()))));
     }
 
-    /** Returns the moves, in which no market appears twice. {@code tolerance} is a share of the mean load. */
+    /** Returns the moves, in which no market appears twice. {@code tolerance} is a share of a shard's target. */
     public static List<PlannedMove> planMoves(
-            List<MarketLoad> markets, Collection<Integer> shardIds, double tolerance) {
-        RebalancePlanner planner = new RebalancePlanner(markets, shardIds, tolerance);
+            List<MarketLoad> markets, Map<Integer, Double> capacitiesByShardId, double tolerance) {
+        RebalancePlanner planner = new RebalancePlanner(markets, capacitiesByShardId, tolerance);
         while (planner.transferToLightest(planner::transferPart)
                 || planner.transferToLightest(planner::transferFeeders)) {}
         planner.reuniteGroups();
@@ -61,12 +73,12 @@ public final class RebalancePlanner {
     }
 
     private boolean transferToLightest(BiPredicate<Shard, Shard> transfer) {
-        shards.sort(Comparator.comparingDouble(shard -> -shard.weight));
+        shards.sort(Comparator.comparingDouble(shard -> -shard.computeDeviation(0)));
         Shard destination = shards.get(shards.size() - 1);
         for (Shard source : shards) {
             boolean isUnbalanced =
-                    source.weight > meanWeight + toleranceWeight || destination.weight < meanWeight - toleranceWeight;
-            if (isUnbalanced && source.weight > meanWeight && transfer.test(source, destination)) {
+                    source.computeDeviation(0) > tolerance || destination.computeDeviation(0) < -tolerance;
+            if (isUnbalanced && source.computeExcessWeight() > 0 && transfer.test(source, destination)) {
                 return true;
             }
         }
@@ -83,7 +95,7 @@ public final class RebalancePlanner {
         return choice.isPresent();
     }
 
-    /** Splits one part, preferably of a group that the destination has, until either shard reaches the mean. */
+    /** Splits one part, preferably of a group that the destination has, until either shard reaches its target. */
     private boolean transferFeeders(Shard source, Shard destination) {
         int initialCount = destination.marketCount;
         List<List<MarketLoad>> parts = source.partsByGroupId.values().stream()
@@ -94,7 +106,7 @@ public final class RebalancePlanner {
                 .toList();
         for (List<MarketLoad> part : parts) {
             for (MarketLoad feeder : listFeedersByFallingWeight(part)) {
-                boolean isNeeded = source.weight > meanWeight && destination.weight < meanWeight;
+                boolean isNeeded = source.computeExcessWeight() > 0 && destination.computeExcessWeight() < 0;
                 if (isNeeded
                         && fitsTolerance(List.of(feeder), source, destination)
                         && reducesImbalance(feeder.computeWeight(), source, destination)) {
@@ -113,7 +125,8 @@ public final class RebalancePlanner {
         Optional<MarketLoad> choice = source.partsByGroupId.values().stream()
                 .flatMap(part -> listFeedersByFallingWeight(part).stream())
                 .filter(feeder -> destination.marketCount < Limits.MAX_MARKETS_PER_SHARD
-                        && reducesImbalance(feeder.computeWeight() + toleranceWeight, source, destination))
+                        && reducesImbalance(
+                                feeder.computeWeight() + tolerance * source.targetWeight, source, destination))
                 .min(Comparator.comparingDouble(MarketLoad::computeWeight));
         choice.ifPresent(feeder -> assignMarket(feeder, destination));
         return choice.isPresent();
@@ -132,14 +145,14 @@ public final class RebalancePlanner {
 
     private boolean fitsTolerance(List<MarketLoad> markets, Shard source, Shard destination) {
         double weight = MarketLoad.sumWeights(markets);
-        return destination.weight + weight <= meanWeight + toleranceWeight
-                && source.weight - weight >= meanWeight - toleranceWeight
+        return destination.computeDeviation(weight) <= tolerance
+                && source.computeDeviation(-weight) >= -tolerance
                 && destination.marketCount + markets.size() <= Limits.MAX_MARKETS_PER_SHARD;
     }
 
     /** The margin of one device keeps rounding errors from passing a market back and forth. */
     private static boolean reducesImbalance(double weight, Shard source, Shard destination) {
-        return weight + 1 < source.weight - destination.weight;
+        return weight + 1 < source.computeExcessWeight() - destination.computeExcessWeight();
     }
 
     private static List<MarketLoad> listFeedersByFallingWeight(List<MarketLoad> part) {

@@ -9,6 +9,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.CpuTimes;
+import org.gridmarket.protocol.control.GetCpuTimesRequest;
 import org.gridmarket.protocol.control.GetMoveRequest;
 import org.gridmarket.protocol.control.ListMarketLoadsRequest;
 import org.gridmarket.protocol.control.ListMarketLoadsResponse;
@@ -57,6 +59,11 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
                 () -> shards.requireLeader(request.getShardId())
                         .getState()
                         .query(view -> readCounters(view.queries())));
+    }
+
+    @Override
+    public void getCpuTimes(GetCpuTimesRequest request, StreamObserver<CpuTimes> observer) {
+        runOperatorCall(observer, CpuCores::readTimes);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.gridmarket.server.rebalancing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,7 +26,7 @@ class RebalancePlannerTest {
         addGroup("a", 1, 10, 5);
         addGroup("b", 2, 11, 5);
 
-        assertThat(RebalancePlanner.planMoves(markets, List.of(1, 2), TOLERANCE))
+        assertThat(RebalancePlanner.planMoves(markets, Map.of(1, 1.0, 2, 1.0), TOLERANCE))
                 .isEmpty();
     }
 
@@ -54,10 +55,23 @@ class RebalancePlannerTest {
     }
 
     @Test
+    void eachShardEndsWithinTheToleranceOfItsCapacity() {
+        IntStream.range(0, 12).forEach(index -> addGroup("group-" + index, index % 3 + 1, 20, 5));
+        double meanWeight = MarketLoad.sumWeights(markets) / 3;
+        Map<Integer, Double> capacities = Map.of(1, 0.4, 2, 1.2, 3, 1.4);
+
+        List<MarketLoad> placed = applyPlan(markets, capacities);
+
+        capacities.forEach((id, capacity) -> assertThat(MarketLoad.sumWeights(
+                        placed.stream().filter(market -> market.shardId() == id).toList()))
+                .isCloseTo(capacity * meanWeight, withinPercentage(100 * TOLERANCE)));
+    }
+
+    @Test
     void aFeederReturnsToItsParentIfItFits() {
         addGroup("a", 1, 29, 5);
         addGroup("b", 2, 30, 5);
-        markets.add(new MarketLoad("remote", "a", 2, 400, 5));
+        markets.add(new MarketLoad("remote", "a", 2, 400, 5, 0));
 
         assertThat(countParts(applyPlan(markets, 2))).isEqualTo(2);
     }
@@ -85,16 +99,20 @@ class RebalancePlannerTest {
     }
 
     private void addGroup(String groupId, int shardId, int feederCount, double eventsPerSecond) {
-        markets.add(new MarketLoad(groupId, groupId, shardId, 0, 0));
+        markets.add(new MarketLoad(groupId, groupId, shardId, 0, 0, 0));
         IntStream.range(0, feederCount)
                 .forEach(index ->
-                        markets.add(new MarketLoad(groupId + "/" + index, groupId, shardId, 400, eventsPerSecond)));
+                        markets.add(new MarketLoad(groupId + "/" + index, groupId, shardId, 400, eventsPerSecond, 0)));
     }
 
     private static List<MarketLoad> applyPlan(List<MarketLoad> markets, int shardCount) {
+        return applyPlan(
+                markets, IntStream.rangeClosed(1, shardCount).boxed().collect(Collectors.toMap(id -> id, id -> 1.0)));
+    }
+
+    private static List<MarketLoad> applyPlan(List<MarketLoad> markets, Map<Integer, Double> capacitiesByShardId) {
         Map<String, Integer> destinations = new HashMap<>();
-        for (PlannedMove move : RebalancePlanner.planMoves(
-                markets, IntStream.rangeClosed(1, shardCount).boxed().toList(), TOLERANCE)) {
+        for (PlannedMove move : RebalancePlanner.planMoves(markets, capacitiesByShardId, TOLERANCE)) {
             move.listMarketIds()
                     .forEach(id -> assertThat(destinations.put(id, move.destinationShardId()))
                             .isNull());
@@ -105,7 +123,8 @@ class RebalancePlannerTest {
                         market.groupId(),
                         destinations.getOrDefault(market.marketId(), market.shardId()),
                         market.deviceCount(),
-                        market.eventsPerSecond()))
+                        market.eventsPerSecond(),
+                        market.parentWeight()))
                 .toList();
     }
 
