@@ -14,8 +14,12 @@ public final class FaultSimulation {
     private final FaultInjector faults;
 
     public FaultSimulation(long seed) {
+        this(seed, RandomWorkload.Profile.STANDARD);
+    }
+
+    FaultSimulation(long seed, RandomWorkload.Profile profile) {
         random = new RandomChoices(seed);
-        workload = new RandomWorkload(random, random.drawInt(1, 4));
+        workload = new RandomWorkload(random, random.drawInt(1, 4), profile);
         grid = workload.getGrid();
         faults = new FaultInjector(random, grid);
         if (seed % 16 == 0) {

@@ -22,14 +22,23 @@ import org.junit.jupiter.api.Test;
 class FaultSimulationTest {
     @Test
     void invariantsHoldForEverySeed() throws Exception {
+        checkSeeds(RandomWorkload.Profile.STANDARD, 300);
+    }
+
+    @Test
+    void invariantsHoldWithTightLimits() throws Exception {
+        checkSeeds(RandomWorkload.Profile.TIGHT, 100);
+    }
+
+    private static void checkSeeds(RandomWorkload.Profile profile, long defaultSeedCount) throws Exception {
         long firstSeed = Long.getLong("firstSeed", 1);
-        long seedCount = Long.getLong("seedCount", 300);
+        long seedCount = Long.getLong("seedCount", defaultSeedCount);
         Map<Long, Throwable> failuresBySeed = new ConcurrentSkipListMap<>();
         Map<EventType, Long> eventCounts = new ConcurrentSkipListMap<>();
 
         LongConsumer runSeed = seed -> {
             try {
-                FaultSimulation simulation = new FaultSimulation(seed);
+                FaultSimulation simulation = new FaultSimulation(seed, profile);
                 simulation.runSteps();
                 simulation.getGrid().getEvents().forEach(event -> eventCounts.merge(event.type(), 1L, Long::sum));
             } catch (AssertionError | RuntimeException failure) {
@@ -43,7 +52,7 @@ class FaultSimulationTest {
                 .get();
         pool.shutdown();
 
-        System.out.println(seedCount + " seeds, events: " + eventCounts);
+        System.out.println(seedCount + " " + profile + " seeds, events: " + eventCounts);
         failuresBySeed.forEach((seed, failure) -> System.out.println("seed " + seed + ": " + failure));
         failuresBySeed.entrySet().stream().findFirst().ifPresent(first -> {
             throw new AssertionError(
@@ -52,7 +61,6 @@ class FaultSimulationTest {
                     first.getValue());
         });
         if (seedCount >= 300) {
-
             assertThat(eventCounts).as("event types that the workload reaches").containsOnlyKeys(EventType.values());
         }
     }

@@ -32,14 +32,40 @@ public final class RandomWorkload {
     private static final int MAX_NODE_COUNT = 9;
     private static final int MAX_LEVEL_COUNT = 5;
 
+    /** The distributions of a tree's size and limits. */
+    enum Profile {
+        STANDARD(1, 6, MAX_LIMIT_WATTS),
+
+        /** Deeper trees with less headroom, in which curtailments wait for each other far more often. */
+        TIGHT(5, 12, 20_000);
+
+        private final int minNodeCount;
+        private final int zeroLimitPercent;
+        private final int maxLimitWatts;
+
+        Profile(int minNodeCount, int zeroLimitPercent, int maxLimitWatts) {
+            this.minNodeCount = minNodeCount;
+            this.zeroLimitPercent = zeroLimitPercent;
+            this.maxLimitWatts = maxLimitWatts;
+        }
+    }
+
     private final RandomChoices random;
+    private final Profile profile;
     private final TestGrid grid;
 
     public RandomWorkload(RandomChoices random, int maxShardCount) {
+        this(random, maxShardCount, Profile.STANDARD);
+    }
+
+    RandomWorkload(RandomChoices random, int maxShardCount, Profile profile) {
         this.random = random;
+        this.profile = profile;
         GridBuilder builder = drawParameters();
         List<Integer> levels = new ArrayList<>();
-        for (int index = 0, nodeCount = random.drawInt(1, MAX_NODE_COUNT - 1); index < nodeCount; index++) {
+        for (int index = 0, nodeCount = random.drawInt(profile.minNodeCount, MAX_NODE_COUNT - 1);
+                index < nodeCount;
+                index++) {
             int parent = index == 0 ? -1 : random.drawInt(Math.max(0, index - 4), index - 1);
             parent = parent >= 0 && levels.get(parent) == MAX_LEVEL_COUNT ? 0 : parent;
             levels.add(parent < 0 ? 1 : levels.get(parent) + 1);
@@ -74,7 +100,7 @@ public final class RandomWorkload {
     }
 
     private long drawLimitWatts() {
-        return random.drawChance(6) ? 0 : random.drawInt(1000, MAX_LIMIT_WATTS);
+        return random.drawChance(profile.zeroLimitPercent) ? 0 : random.drawInt(1000, profile.maxLimitWatts);
     }
 
     private Operation drawForecast(String nodeId, long nowMillis) {
