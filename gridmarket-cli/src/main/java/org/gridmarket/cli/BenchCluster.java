@@ -30,6 +30,7 @@ import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.ScenarioLoader;
 import org.gridmarket.server.node.NodeBundle;
+import org.gridmarket.server.rebalancing.CpuCores;
 import org.gridmarket.simulation.bench.BenchResult;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.CoreAssignment;
@@ -140,7 +141,7 @@ final class BenchCluster {
             BenchScenario scenario, Path outputDirectory, Consumer<String> progressListener, Run run)
             throws IOException, InterruptedException {
         checkOptions();
-        List<Integer> cores = CoreAssignment.listAllowedCores().stream()
+        List<Integer> cores = CpuCores.listAllowedCores().stream()
                 .filter(core -> core >= firstCore)
                 .toList();
         Optional<CoreAssignment> assignment = CoreAssignment.plan(cores, nodeCount, coresPerNode, maxGeneratorCores);

@@ -77,8 +77,19 @@ final class BenchCommand implements Callable<Integer> {
     @Mixin
     private GridOptions grid = new GridOptions();
 
-    @Option(names = "--rate", paramLabel = "R", description = "Commands per second, over all load machines.")
-    private int rate = 10_000;
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            split = ",",
+            description =
+                    "Commands per second, over all load machines. Several rates divide the measured period into steps.")
+    private List<Integer> rates = List.of(10_000);
+
+    @Option(
+            names = "--warm-up-rate",
+            paramLabel = "R",
+            description = "The rate of the warm-up. By default it is the first --rate.")
+    private @Nullable Integer warmUpRate;
 
     @Option(names = "--duration-seconds", paramLabel = "S", description = "The length of the measured period.")
     private int durationSeconds = 30;
@@ -119,8 +130,12 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (rates.isEmpty()) {
+            throw new InvalidInputException("--rate needs at least one number");
+        }
         LoadProfile profile = new LoadProfile(
-                rate,
+                Objects.requireNonNullElse(warmUpRate, rates.get(0)),
+                rates,
                 warmUpSeconds,
                 durationSeconds,
                 herdFactor,

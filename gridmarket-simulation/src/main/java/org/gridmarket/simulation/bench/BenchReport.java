@@ -87,7 +87,7 @@ public final class BenchReport {
         addPeriod(json, measured);
         json.put("maxQuoteAgeMillis", getTotal(Total.MAX_QUOTE_AGE_MILLIS))
                 .put("maxExecutedQuoteAgeMillis", getTotal(Total.MAX_EXECUTED_QUOTE_AGE_MILLIS))
-                .put("followerLagEntries", getTotal(Total.MAX_FOLLOWER_LAG_ENTRIES))
+                .put("followerLagEntries", measured.followerLagEntries)
                 .put("violations", countViolations());
         ArrayNode examples = json.putArray("violationExamples");
         measurements.violationExamples().forEach(examples::add);
@@ -98,10 +98,26 @@ public final class BenchReport {
                         && isCorrect()
                         && measured.overloadRefusals == 0
                         && measured.computeLatencyMillis(99) <= TARGET_P99_MILLIS);
+        if (load.rates().size() > 1) {
+            addSteps(json);
+        }
         addWorkload(json);
         addResources(json);
         json.set("settings", MAPPER.valueToTree(result.settings));
         return json;
+    }
+
+    private void addSteps(ObjectNode json) {
+        for (int index = 0; index < load.rates().size(); index++) {
+            Period step = Period.sum(measurements
+                    .seconds()
+                    .subList(load.computeStepStartSecond(index), load.computeStepStartSecond(index + 1)));
+            addPeriod(
+                    json.putObject("step" + (index + 1))
+                            .put("rate", load.rates().get(index))
+                            .put("followerLagEntries", step.followerLagEntries),
+                    step);
+        }
     }
 
     private void addWorkload(ObjectNode json) {

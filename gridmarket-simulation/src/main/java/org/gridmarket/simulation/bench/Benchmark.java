@@ -197,11 +197,21 @@ public final class Benchmark implements AutoCloseable {
         progressListener.accept("Measuring for " + profile.durationSeconds() + " s");
         ResourceSampler resources = new ResourceSampler(serverPids);
         shardsById.values().forEach(shard -> shard.checker().startMeasuring());
-        sampleRefusals(startNanos, profile.warmUpSeconds(), seconds.size());
+        int lastStepIndex = profile.rates().size() - 1;
+        for (int stepIndex = 0; stepIndex < lastStepIndex; stepIndex++) {
+            int endSecond = profile.computeStepStartSecond(stepIndex + 1);
+            sampleRefusals(startNanos, profile.computeStepStartSecond(stepIndex), endSecond);
+            sampleFollowerLag(endSecond);
+        }
+        sampleRefusals(startNanos, profile.computeStepStartSecond(lastStepIndex), seconds.size());
         shardsById.values().forEach(shard -> shard.checker().stopMeasuring());
         resources.addUsage(totals);
+        sampleFollowerLag(seconds.size());
+    }
+
+    private void sampleFollowerLag(int endSecond) {
         if (partition.number() == 1) {
-            Total.MAX_FOLLOWER_LAG_ENTRIES.addTo(totals, FollowerLag.readMaxEntryCount(client));
+            seconds.get(endSecond - 1).followerLagEntries = FollowerLag.readMaxEntryCount(client);
         }
     }
 

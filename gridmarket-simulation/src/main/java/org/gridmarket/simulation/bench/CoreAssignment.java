@@ -1,9 +1,6 @@
 package org.gridmarket.simulation.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -15,24 +12,6 @@ import java.util.stream.IntStream;
  * @param nodeCpuLists one list per node
  */
 public record CoreAssignment(List<String> nodeCpuLists, String generatorCpuList) {
-    private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
-    private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
-
-    /** Returns the cores on which this process may run, or none if the system does not say. */
-    public static List<Integer> listAllowedCores() throws IOException {
-        if (!Files.exists(PROCESS_STATUS)) {
-            return List.of();
-        }
-        return Files.readAllLines(PROCESS_STATUS).stream()
-                .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
-                .flatMap(line -> Arrays.stream(
-                        line.substring(ALLOWED_CORES_FIELD.length()).strip().split(",")))
-                .map(range -> range.split("-"))
-                .flatMap(bounds -> IntStream.rangeClosed(
-                                Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
-                        .boxed())
-                .toList();
-    }
 
     /** Gives the nodes the first of {@code cores} and the generator the next. Returns nothing if there are too few. */
     public static Optional<CoreAssignment> plan(

@@ -31,6 +31,10 @@ final class Period {
     @JsonProperty
     long decisionsReceived;
 
+    /** The largest lag of any replica at the period's end. It is read only at the end of a step. */
+    @JsonProperty
+    long followerLagEntries;
+
     @JsonCreator
     static Period decode(@JsonProperty("latencyMicros") String histogram) throws DataFormatException {
         Period period = new Period();
@@ -45,6 +49,7 @@ final class Period {
             sum.failures += period.failures;
             sum.overloadRefusals += period.overloadRefusals;
             sum.decisionsReceived += period.decisionsReceived;
+            sum.followerLagEntries = Math.max(sum.followerLagEntries, period.followerLagEntries);
         }
         return sum;
     }

@@ -24,7 +24,6 @@ enum Total {
     MAX_SERVER_CPU_MILLIS,
     MAX_QUOTE_AGE_MILLIS,
     MAX_EXECUTED_QUOTE_AGE_MILLIS,
-    MAX_FOLLOWER_LAG_ENTRIES,
     MAX_SEND_LAG_MICROS,
     MAX_BOOK_FILL_MILLIS,
     /** From the start of the warm-up. */

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.CommandResult;
@@ -231,6 +232,16 @@ class BenchChecksTest {
         assertThat(seconds.get(2).getCommandCount())
                 .isCloseTo(5000, within(300L))
                 .isEqualTo(seconds.get(2).failures);
+    }
+
+    @Test
+    void dividesTheMeasuredPeriodIntoSteps() {
+        LoadProfile profile = new LoadProfile(5, List.of(10, 20, 30), 2, 7, 1, 0, 0);
+
+        assertThat(IntStream.range(0, 9).mapToLong(profile::computeRate))
+                .containsExactly(5L, 5L, 10L, 10L, 10L, 20L, 20L, 30L, 30L);
+        assertThat(IntStream.rangeClosed(0, 3).map(profile::computeStepStartSecond))
+                .containsExactly(2, 5, 7, 9);
     }
 
     @Test
