@@ -12,6 +12,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -131,7 +132,8 @@ public final class Feeder implements Allocator {
 
     private void recordBoundaryChange(int row) {
         if (book.offers.isReopening(row)) {
-            queueTimer.request(Urgency.PROMPT);
+            boolean rationed = book.boundary.getRentLevel(row) == RentLadder.TOP_LEVEL;
+            queueTimer.request(rationed ? Urgency.ELEVATED : Urgency.PROMPT);
         }
         curtailer.checkRow(row);
 

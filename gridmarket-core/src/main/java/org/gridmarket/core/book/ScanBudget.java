@@ -1,11 +1,15 @@
 package org.gridmarket.core.book;
 
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.ShardClock;
 
 /**
  * The work that one kind of scan may still do on a shard, in units of reading one order. A scan that has started always
- * finishes, and later renewals repay its debt. Unused budget lapses.
+ * finishes, and later renewals repay its debt. Unused budget lapses after one tick interval.
  */
 final class ScanBudget {
     /** Ranking an order, or finding its power in a slot, reads the other orders of its home. */
@@ -14,60 +18,71 @@ final class ScanBudget {
     static final int PUBLISHED_ROW_COST = 20;
 
     private static final int FILL_COST = 10;
-    private static final int MAX_BACKOFF_MILLIS = 8000;
-
     /** A small shard gets the budget of this many markets. */
     private static final int MIN_MARKET_COUNT = 500;
 
-    private static final int ROUTINE_PERCENT = 6;
+    /** The share of one urgency. Scans of another urgency never delay it. */
+    private static final class Account {
+        private static final int MAX_BACKOFF_MILLIS = 8000;
+        private static final int MAX_SAVED_MILLIS = ShardClock.TICK_MILLIS;
+
+        long remainingUnits;
+
+        /** The extra wait between two scans of a feeder. It grows while the units run out, so that feeders take turns. */
+        long backoffMillis;
+
+        void renew(long unitsPerSecond, long elapsedMillis) {
+            backoffMillis = IntegerMath.clamp(
+                    backoffMillis + (remainingUnits < 0 ? elapsedMillis / 2 : -2 * elapsedMillis),
+                    0,
+                    MAX_BACKOFF_MILLIS);
+            remainingUnits = Math.min(remainingUnits, unitsPerSecond * MAX_SAVED_MILLIS / 1000)
+                    + unitsPerSecond * elapsedMillis / 1000;
+        }
+    }
 
     private final int unitsPerMarketAndSecond;
-    private long remainingUnits;
-    private long remainingRoutineUnits;
+    private final Map<Urgency, Account> accounts = new EnumMap<>(Urgency.class);
     private Urgency runningUrgency = Urgency.NONE;
-
-    /** The extra wait between two scans of a feeder. It grows while the budget runs out, so that feeders take turns. */
-    private long backoffMillis;
 
     ScanBudget(int unitsPerMarketAndSecond) {
         this.unitsPerMarketAndSecond = unitsPerMarketAndSecond;
+        EnumSet.range(Urgency.ROUTINE, Urgency.PROMPT).forEach(urgency -> accounts.put(urgency, new Account()));
     }
 
     void renew(int marketCount, long elapsedMillis) {
-        backoffMillis = IntegerMath.clamp(
-                backoffMillis + (remainingUnits < 0 ? elapsedMillis / 2 : -2 * elapsedMillis), 0, MAX_BACKOFF_MILLIS);
-        long units = elapsedMillis * Math.max(marketCount, MIN_MARKET_COUNT) / 1000 * unitsPerMarketAndSecond;
-        remainingUnits = Math.min(0, remainingUnits) + units;
-        remainingRoutineUnits = Math.min(0, remainingRoutineUnits) + units / 100 * ROUTINE_PERCENT;
+        long unitsPerSecond = (long) Math.max(marketCount, MIN_MARKET_COUNT) * unitsPerMarketAndSecond;
+        accounts.forEach(
+                (urgency, account) -> account.renew(unitsPerSecond / 100 * urgency.budgetPercent, elapsedMillis));
     }
 
     /** Returns whether a scan may start {@code waitedMillis} after its feeder could first have been scanned again. */
     boolean allows(Urgency urgency, long waitedMillis) {
-        return urgency == Urgency.IMMEDIATE
-                || (remainingUnits > 0
-                        && waitedMillis >= backoffMillis
-                        && (urgency == Urgency.PROMPT || remainingRoutineUnits > 0));
+        Account account = accounts.get(urgency);
+        return account == null || (account.remainingUnits > 0 && waitedMillis >= account.backoffMillis);
     }
 
     void startScan(Urgency urgency) {
         runningUrgency = urgency;
     }
 
-    /** Charges the running scan. An immediate one is free, so that a review does not delay prompt scans. */
+    /** Charges the running scan. An immediate one is free. */
     void consume(int units) {
-        remainingUnits -= runningUrgency == Urgency.IMMEDIATE ? 0 : units;
-        remainingRoutineUnits -= runningUrgency == Urgency.ROUTINE ? units : 0;
+        Account account = accounts.get(runningUrgency);
+        if (account != null) {
+            account.remainingUnits -= units;
+        }
     }
 
-    /** Charges a fill. Reading its order was no routine work after all, so a lower price soon fills a whole queue. */
+    /** Charges a fill. A routine scan gets back what ranking the order cost, so a lower price soon fills a whole queue. */
     void consumeFill() {
-        remainingUnits -= runningUrgency == Urgency.IMMEDIATE ? 0 : FILL_COST;
-        remainingRoutineUnits += runningUrgency == Urgency.ROUTINE ? 1 + RANKING_COST : 0;
+        consume(runningUrgency == Urgency.ROUTINE ? -RANKING_COST : FILL_COST);
     }
 
     void transfer(Codec codec) {
-        backoffMillis = codec.transfer(backoffMillis);
-        remainingUnits = codec.transfer(remainingUnits);
-        remainingRoutineUnits = codec.transfer(remainingRoutineUnits);
+        for (Account account : accounts.values()) {
+            account.backoffMillis = codec.transfer(account.backoffMillis);
+            account.remainingUnits = codec.transfer(account.remainingUnits);
+        }
     }
 }

@@ -2,11 +2,20 @@ package org.gridmarket.core.book;
 
 /** How soon a feeder must read its queue again. */
 enum Urgency {
-    NONE,
+    NONE(0),
     /** The queue or the position has drifted, and nobody waits for the result. */
-    ROUTINE,
+    ROUTINE(7),
+    /** A little headroom has arrived in a shortage. Hundreds of siblings get theirs at the same time. */
+    ELEVATED(50),
     /** An order or another market waits for the result. */
-    PROMPT,
-    /** A curtailment or a review waits, so the scan is exempt from the tick's budget. */
-    IMMEDIATE
+    PROMPT(100),
+    /** A curtailment or a review waits, so the scan needs no budget. */
+    IMMEDIATE(0);
+
+    /** What scans of this urgency may use, relative to the rate of their {@link ScanBudget}. */
+    final int budgetPercent;
+
+    Urgency(int budgetPercent) {
+        this.budgetPercent = budgetPercent;
+    }
 }

@@ -1,0 +1,39 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ScanBudgetTest {
+    private static final int MARKET_COUNT = 1000;
+
+    /** Prompt scans get one unit per millisecond. */
+    private final ScanBudget budget = new ScanBudget(1);
+
+    private void runScan(Urgency urgency, int units) {
+        budget.startScan(urgency);
+        budget.consume(units);
+    }
+
+    @Test
+    void debtOfOneUrgencyDoesNotDelayAnother() {
+        runScan(Urgency.ELEVATED, 1_000_000);
+        budget.renew(MARKET_COUNT, 1000);
+
+        assertThat(budget.allows(Urgency.ELEVATED, Long.MAX_VALUE)).isFalse();
+        assertThat(budget.allows(Urgency.PROMPT, 0)).isTrue();
+        assertThat(budget.allows(Urgency.ROUTINE, 0)).isTrue();
+    }
+
+    @Test
+    void unusedBudgetIsKeptForOneTickInterval() {
+        budget.renew(MARKET_COUNT, 10_000);
+        budget.renew(MARKET_COUNT, 25);
+
+        runScan(Urgency.PROMPT, 250 + 25 - 1);
+        assertThat(budget.allows(Urgency.PROMPT, 0)).isTrue();
+        runScan(Urgency.PROMPT, 1);
+        assertThat(budget.allows(Urgency.PROMPT, 0)).isFalse();
+        assertThat(budget.allows(Urgency.IMMEDIATE, 0)).isTrue();
+    }
+}
