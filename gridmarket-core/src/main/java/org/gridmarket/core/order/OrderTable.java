@@ -44,12 +44,22 @@ public final class OrderTable {
     private static final int RELEASE_PENDING = 64;
     private static final int DEFERRED = 128;
 
+/** The flags' upper bits hold the schedule's length, so that a prefetch need not wait for it. */
+private static final int SCHEDULE_LENGTH_SHIFT = 16;
+
+private static final int MIN_SCATTERED_COUNT = 8;
+private static final int ORDERS_PER_SCATTERED_ORDER = 4;
+
     private final Table orders = new Table(0, ID + INLINE_ID_WORDS + 1);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
     private final Table firstOrderByHome = new Table(0, 1);
     private int firstFreeRow = NONE;
     private int liveCount;
+
+/** The orders added to a home with other orders since the rows were last grouped. */
+private int scatteredCount;
+
     private int queuedBuyCount;
     private int queuedSellCount;
     private int releasePendingCount;
@@ -58,8 +68,11 @@ public final class OrderTable {
         firstOrderByHome.set(firstOrderByHome.appendRow(), 0, NONE);
     }
 
-    /** Adds an order with no terms yet. */
+    /** Adds an order with no terms yet. It may move the other orders to new rows. */
     public int add(int device, int home, String orderId, Side side) {
+        if (getFirstOfHome(home) != NONE && ++scatteredCount > MIN_SCATTERED_COUNT + liveCount / ORDERS_PER_SCATTERED_ORDER) {
+            groupRowsByHome();
+        }
         int order = firstFreeRow;
         if (order == NONE) {
             order = orders.appendRow();
@@ -74,6 +87,27 @@ public final class OrderTable {
         ids.set(order, orderId);
         liveCount++;
         return order;
+    }
+
+    /** Makes each home's rows adjacent, and their schedules too, because a command reads them all. Free rows are dropped. */
+    private void groupRowsByHome() {
+        int[] oldRows = new int[liveCount];
+        int count = 0;
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (isLive(order) && getNextOfHome(order) == NONE) {
+                for (int member = getFirstOfHome(getHome(order)); member != NONE; member = getNextOfHome(member)) {
+                    oldRows[count++] = member;
+                }
+            }
+        }
+        orders.selectRows(oldRows);
+        for (int order = liveCount - 1; order >= 0; order--) {
+            orders.set(order, NEXT, getNextOfHome(order) == NONE ? NONE : order + 1);
+            firstOrderByHome.set(getHome(order), 0, order);
+        }
+        schedules.compact();
+        firstFreeRow = NONE;
+        scatteredCount = 0;
     }
 
     public void remove(int order) {
@@ -337,6 +371,8 @@ public final class OrderTable {
 
     public void storeSchedule(int order, Schedule schedule) {
         schedule.store(schedules, order);
+int flags = orders.get(order, FLAGS) & ((1 << SCHEDULE_LENGTH_SHIFT) - 1);
+orders.set(order, FLAGS, flags | (schedules.getLength(order) << SCHEDULE_LENGTH_SHIFT));
     }
 
     public int prefetch() {
@@ -348,7 +384,7 @@ public final class OrderTable {
     }
 
     public int prefetchIdAndSchedule(int order) {
-        return ids.prefetchRow(order) + schedules.prefetchRow(order, Schedule.TYPICAL_LENGTH);
+        return ids.prefetchRow(order) + schedules.prefetchRow(order, orders.get(order, FLAGS) >>> SCHEDULE_LENGTH_SHIFT);
     }
 
     public int prefetchAll() {
@@ -366,6 +402,7 @@ public final class OrderTable {
         firstOrderByHome.transfer(codec);
         firstFreeRow = codec.transfer(firstFreeRow);
         liveCount = codec.transfer(liveCount);
+scatteredCount = codec.transfer(scatteredCount);
         queuedBuyCount = codec.transfer(queuedBuyCount);
         queuedSellCount = codec.transfer(queuedSellCount);
         releasePendingCount = codec.transfer(releasePendingCount);

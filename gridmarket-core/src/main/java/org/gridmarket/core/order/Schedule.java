@@ -24,9 +24,6 @@ public final class Schedule {
 
     public static final int MAX_SIZE = ArrayColumn.MAX_LENGTH / STRIDE;
 
-    /** The stored length of seven fills, which few schedules exceed. */
-    static final int TYPICAL_LENGTH = 7 * STRIDE;
-
     private static final int DURATION_BITS = 11;
 
     private final int[] cells = new int[ArrayColumn.MAX_LENGTH];

@@ -60,7 +60,8 @@ public final class ArrayColumn {
         return usedLength - length;
     }
 
-    private void compact() {
+    /** Moves the values into the order of their rows, with no gaps. */
+public void compact() {
         int[] source = Arrays.copyOf(arena, usedLength);
         usedLength = 1;
         for (int row = 0; row < table.getRowCount(); row++) {

@@ -69,6 +69,16 @@ public final class Table {
         Arrays.fill(cells, row * columnCount, (row + 1) * columnCount, 0);
     }
 
+    /** Replaces the contents with {@code rows}, in that order. */
+    public void selectRows(int[] rows) {
+        int[] source = Arrays.copyOf(cells, rowCount * columnCount);
+        for (int row = 0; row < rows.length; row++) {
+            copyRowFrom(row, source, rows[row] * columnCount);
+        }
+        Arrays.fill(cells, rows.length * columnCount, source.length, 0);
+        rowCount = rows.length;
+    }
+
     /** Drops the first {@code count} rows and appends as many rows of zeros. */
     public void shiftRows(int count) {
         int keptLength = (rowCount - count) * columnCount;
