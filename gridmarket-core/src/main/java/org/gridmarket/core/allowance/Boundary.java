@@ -158,6 +158,10 @@ public final class Boundary {
      * for the next review.
      */
     public boolean isWorthReporting(int row, int column, long watts) {
+        if (link.getOutgoing(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK) {
+            // The parent serves a release before all other demand, and its end may leave every power unchanged.
+            return true;
+        }
         long reportedWatts = link.getOutgoing(row, column);
         if (watts == reportedWatts) {
             return false;
@@ -171,8 +175,8 @@ public final class Boundary {
             // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
             return true;
         }
-        if (link.getOutgoing(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK) {
-            // The parent serves a release before all other demand, so its end is as urgent as its start.
+        if (column == Summary.POSITION && link.getOutgoing(row, Summary.FLOOR) > reportedWatts) {
+            // The parent reads the difference as a curtailment still to come, and would order it a second time.
             return true;
         }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {

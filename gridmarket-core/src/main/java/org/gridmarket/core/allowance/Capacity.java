@@ -34,7 +34,10 @@ public final class Capacity {
     private final LimitSchedule limits;
     private final Table rows;
 
-    /** By row, the highest limit minus margin since the last change became effective, as a long. */
+    /** The limits without the pending changes. The current slot's minimum rises when a derating inside it ends. */
+    private final LimitSchedule effectiveLimits;
+
+    /** By row, the highest limit since the last change became effective, as a long. */
     private final Table confirmedLimits;
 
     /** The rows from this one on have no value in {@link #confirmedLimits} yet. */
@@ -45,6 +48,10 @@ public final class Capacity {
 
     private long[] dailyWh = new long[2];
     private long marginWatts;
+
+    /** The lowest margin since the last change became effective. */
+    private long confirmedMarginWatts;
+
     private LoadRange requestedForecast = LoadRange.EMPTY;
 
     /** The node's own effective forecast, widened by every pending one. */
@@ -74,6 +81,7 @@ public final class Capacity {
         this.horizon = horizon;
         limits = new LimitSchedule(node);
 
+        effectiveLimits = new LimitSchedule(node);
         confirmedLimits = new Table(horizon.getRowCount(), 2);
     }
 
@@ -90,6 +98,7 @@ public final class Capacity {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
         long watts = confirmedLimits.getLong(row, 0)
+                - confirmedMarginWatts
                 - getBaseWatts(row)
                 + ownForecast.getPendingWatts(millis, direction)
                 + childrenForecast.getPendingWatts(millis, direction);
@@ -98,11 +107,15 @@ public final class Capacity {
 
     /** Returns the lowest limit over what remains of the row's slot. */
     public long getLimitWatts(int row) {
+        return findMinimumWatts(limits, row);
+    }
+
+    private long findMinimumWatts(LimitSchedule schedule, int row) {
         int slot = Horizon.toSlot(row);
         long endMillis = horizon.getStartMillis(slot + 1);
         long startMillis =
                 IntegerMath.clamp(horizon.getClock().getMarketMillis(), horizon.getStartMillis(slot), endMillis - 1);
-        return limits.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
+        return schedule.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
     }
 
     /** Returns the subtree's base flow in the row's direction. */
@@ -147,6 +160,7 @@ public final class Capacity {
 
     public void setMargin(long newMarginWatts) {
         marginWatts = newMarginWatts;
+        confirmedMarginWatts = Math.min(confirmedMarginWatts, newMarginWatts);
         requestedVersion++;
     }
 
@@ -177,11 +191,14 @@ public final class Capacity {
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            long netLimitWatts = getLimitWatts(row) - marginWatts;
-            if (row >= confirmedRowCount || netLimitWatts > confirmedLimits.getLong(row, 0)) {
-                confirmedLimits.setLong(row, 0, netLimitWatts);
+            long limitWatts = getLimitWatts(row);
+            long highestWatts = effectiveVersion == requestedVersion
+                    ? limitWatts
+                    : Math.max(limitWatts, findMinimumWatts(effectiveLimits, row));
+            if (row >= confirmedRowCount || highestWatts > confirmedLimits.getLong(row, 0)) {
+                confirmedLimits.setLong(row, 0, highestWatts);
             }
-            long headroom = netLimitWatts - getBaseWatts(row);
+            long headroom = limitWatts - marginWatts - getBaseWatts(row);
             int newWatts = (int) IntegerMath.clamp(headroom, -Limits.MAX_FLEXIBLE_WATTS, Limits.MAX_FLEXIBLE_WATTS);
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
@@ -252,6 +269,8 @@ public final class Capacity {
             return hasNewReservation;
         }
         effectiveVersion = requestedVersion;
+        effectiveLimits.copyFrom(limits);
+        confirmedMarginWatts = marginWatts;
         ownForecast = Forecast.createEffective(requestedForecast);
         confirmedRowCount = 0;
         return true;
@@ -295,12 +314,14 @@ public final class Capacity {
 
     public void transfer(Codec codec) {
         limits.transfer(codec);
+        effectiveLimits.transfer(codec);
 
         confirmedLimits.transfer(codec);
         confirmedRowCount = codec.transfer(confirmedRowCount);
         retaining = codec.transfer(retaining);
         dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
+        confirmedMarginWatts = codec.transfer(confirmedMarginWatts);
         requestedForecast = requestedForecast.transfer(codec);
         ownForecast = ownForecast.transfer(codec);
         childrenForecast = childrenForecast.transfer(codec);

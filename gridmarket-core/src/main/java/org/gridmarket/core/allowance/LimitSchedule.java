@@ -22,6 +22,11 @@ final class LimitSchedule {
         steps.put(startMillis, new long[] {importLimitWatts, exportLimitWatts});
     }
 
+    void copyFrom(LimitSchedule other) {
+        steps.clear();
+        steps.putAll(other.steps);
+    }
+
     /** Returns the lowest limit in {@code [startMillis, endMillis)}. */
     long getMinimumWatts(long startMillis, long endMillis, Direction direction) {
         long minimum = getLimits(startMillis)[direction.getIndex()];

@@ -44,11 +44,11 @@ public final class OrderTable {
     private static final int RELEASE_PENDING = 64;
     private static final int DEFERRED = 128;
 
-/** The flags' upper bits hold the schedule's length, so that a prefetch need not wait for it. */
-private static final int SCHEDULE_LENGTH_SHIFT = 16;
+    /** The flags' upper bits hold the schedule's length, so that a prefetch need not wait for it. */
+    private static final int SCHEDULE_LENGTH_SHIFT = 16;
 
-private static final int MIN_SCATTERED_COUNT = 8;
-private static final int ORDERS_PER_SCATTERED_ORDER = 4;
+    private static final int MIN_SCATTERED_COUNT = 8;
+    private static final int ORDERS_PER_SCATTERED_ORDER = 4;
 
     private final Table orders = new Table(0, ID + INLINE_ID_WORDS + 1);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
@@ -57,8 +57,8 @@ private static final int ORDERS_PER_SCATTERED_ORDER = 4;
     private int firstFreeRow = NONE;
     private int liveCount;
 
-/** The orders added to a home with other orders since the rows were last grouped. */
-private int scatteredCount;
+    /** The orders added to a home with other orders since the rows were last grouped. */
+    private int scatteredCount;
 
     private int queuedBuyCount;
     private int queuedSellCount;
@@ -70,7 +70,8 @@ private int scatteredCount;
 
     /** Adds an order with no terms yet. It may move the other orders to new rows. */
     public int add(int device, int home, String orderId, Side side) {
-        if (getFirstOfHome(home) != NONE && ++scatteredCount > MIN_SCATTERED_COUNT + liveCount / ORDERS_PER_SCATTERED_ORDER) {
+        if (getFirstOfHome(home) != NONE
+                && ++scatteredCount > MIN_SCATTERED_COUNT + liveCount / ORDERS_PER_SCATTERED_ORDER) {
             groupRowsByHome();
         }
         int order = firstFreeRow;
@@ -371,8 +372,8 @@ private int scatteredCount;
 
     public void storeSchedule(int order, Schedule schedule) {
         schedule.store(schedules, order);
-int flags = orders.get(order, FLAGS) & ((1 << SCHEDULE_LENGTH_SHIFT) - 1);
-orders.set(order, FLAGS, flags | (schedules.getLength(order) << SCHEDULE_LENGTH_SHIFT));
+        int flags = orders.get(order, FLAGS) & ((1 << SCHEDULE_LENGTH_SHIFT) - 1);
+        orders.set(order, FLAGS, flags | (schedules.getLength(order) << SCHEDULE_LENGTH_SHIFT));
     }
 
     public int prefetch() {
@@ -384,7 +385,8 @@ orders.set(order, FLAGS, flags | (schedules.getLength(order) << SCHEDULE_LENGTH_
     }
 
     public int prefetchIdAndSchedule(int order) {
-        return ids.prefetchRow(order) + schedules.prefetchRow(order, orders.get(order, FLAGS) >>> SCHEDULE_LENGTH_SHIFT);
+        return ids.prefetchRow(order)
+                + schedules.prefetchRow(order, orders.get(order, FLAGS) >>> SCHEDULE_LENGTH_SHIFT);
     }
 
     public int prefetchAll() {
@@ -402,7 +404,7 @@ orders.set(order, FLAGS, flags | (schedules.getLength(order) << SCHEDULE_LENGTH_
         firstOrderByHome.transfer(codec);
         firstFreeRow = codec.transfer(firstFreeRow);
         liveCount = codec.transfer(liveCount);
-scatteredCount = codec.transfer(scatteredCount);
+        scatteredCount = codec.transfer(scatteredCount);
         queuedBuyCount = codec.transfer(queuedBuyCount);
         queuedSellCount = codec.transfer(queuedSellCount);
         releasePendingCount = codec.transfer(releasePendingCount);

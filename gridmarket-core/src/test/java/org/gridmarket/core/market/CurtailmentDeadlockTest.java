@@ -32,6 +32,21 @@ class CurtailmentDeadlockTest {
     }
 
     @Test
+    void limitRaisedBehindPendingMarginAllowsTurns() {
+        TestGrid grid = createBalancedTree(4);
+        grid.setLimits("substation", 3, 0);
+        grid.runPriceRounds();
+        grid.setLimits("left", 5000, 40_000);
+        grid.runPriceRounds();
+        grid.apply(new Operation.SetMargin("substation", 2000));
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 1000, 0);
+
+        assertChangesBecomeEffective(grid);
+    }
+
+    @Test
     void unusedReservationIsReturned() {
         TestGrid grid = createBalancedTree(4);
         grid.setLimits("gsp", 0, 0);
@@ -146,6 +161,48 @@ class CurtailmentDeadlockTest {
         grid.setLimits("gsp", 0, 900);
 
         assertChangesBecomeEffective(grid);
+    }
+
+    @Test
+    void pendingChangeRetainsCapacityAfterADeratingEndsInsideTheSlot() {
+        TestGrid grid =
+                GridBuilder.describeTree(10_000, 40_000, 40_000).assignShards(4).build();
+        grid.place("a", buy(5000));
+        grid.place("c", sell(5000));
+        grid.runPriceRounds();
+        long deratingEndMillis = toSlotMillis(1) + 10 * TestGrid.MINUTE_MILLIS;
+        grid.apply(new Operation.SetLimit("gsp", toSlotMillis(1), deratingEndMillis, 0, 0));
+        grid.runPriceRounds();
+        grid.setLimits("right", 40_000, 8000);
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 0, 0);
+        grid.runPriceRounds();
+
+        grid.advanceTo(deratingEndMillis);
+
+        assertChangesBecomeEffective(grid);
+    }
+
+    @Test
+    void finishedCurtailmentInsideTheDeadbandIsNotOrderedAgain() {
+        TestGrid grid = describeTreeWithoutCurtailmentDelay()
+                .set(Parameter.DEADBAND_PERMILLE, 30)
+                .addNode("sellers", "gsp", 40_000)
+                .addDevices("sellers", "f")
+                .assignShard("left", 1)
+                .build();
+        grid.place("a", buy(5000).withSlots(4, 4));
+        grid.place("f", sell(5000).withSlots(4, 4));
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 100, 0);
+        grid.runPriceRounds();
+        grid.setLimits("substation", 9900, 9900);
+        grid.runTicks(10);
+
+        grid.setLimits("substation", 9890, 9890);
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 4)).isEqualTo(9890);
     }
 
     private static TestOrder toGoldPartSlot(TestOrder order) {

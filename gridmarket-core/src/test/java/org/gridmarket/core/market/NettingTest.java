@@ -140,6 +140,35 @@ class NettingTest {
         assertThat(grid.getLastEvent("b").filledWh()).isZero();
     }
 
+    @Test
+    void oppositeReleasesLeaveTheTopBand() {
+        TestGrid grid = GridBuilder.describeTree(0, 10_000, 10_000)
+                .addDevices("left", "e")
+                .set(Parameter.DEADBAND_PERMILLE, 30)
+                .assignShards(4)
+                .build();
+        grid.place("a", buy(3000).withSlots(4, 4));
+        grid.place("b", sell(3000).withSlots(4, 4));
+        grid.runPriceRounds();
+        grid.cancel("b");
+        // This queue holds the curve at the feeder's capacity. It starts inside the slot, so it yields the slot.
+        grid.place("e", buy(40_000).withPower(20_000).withWindow(toSlotMillis(4) + 1000, toSlotMillis(8)));
+        grid.runPriceRounds();
+        assertThat(grid.getMarket("left").slots().get(4).importFlow().curveWatts())
+                .endsWith(6000);
+
+        grid.setLimits("gsp", 6000, 0);
+        for (int tick = 0; tick < 20 && grid.getLastEvent("b").filledWh() > 0; tick++) {
+            grid.runTicks(1);
+        }
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("b").filledWh()).isZero();
+        assertThat(grid.getMarket("left").slots().get(4).importFlow().curveWatts())
+                .endsWith(10_000);
+    }
+
     private static TestGrid createCrossedFeeder() {
         TestGrid grid = GridBuilder.describeFeeder(0).build();
         grid.place("a", buy(4000));
