@@ -5,7 +5,16 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import javax.net.ssl.SSLException;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.transport.TransportConfig;
@@ -49,16 +58,38 @@ public final class NodeTls {
         return new TransportConfig.Tls(
                 startServerContext().clientAuth(ClientAuth.REQUIRE).build(),
                 SslContextBuilder.forClient()
-                        .keyManager(certificateFile.toFile(), privateKeyFile.toFile())
+                        .keyManager(readPrivateKey(), readCertificates())
                         .trustManager(authorityCertificateFile.toFile())
                         .endpointIdentificationAlgorithm("HTTPS")
                         .protocols("TLSv1.3")
                         .build());
     }
 
+    /** Netty's own reader would load and verify Bouncy Castle, which is a fifth of a node's start-up time. */
+    private PrivateKey readPrivateKey() {
+        try {
+            String base64 = Files.readString(privateKeyFile).replaceAll("-----[A-Z ]+-----", "");
+            return KeyFactory.getInstance("EC")
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException exception) {
+            throw new InvalidInputException(privateKeyFile + ": cannot read a PKCS #8 EC key: " + exception, exception);
+        }
+    }
+
+    private X509Certificate[] readCertificates() {
+        try (InputStream input = Files.newInputStream(certificateFile)) {
+            return CertificateFactory.getInstance("X.509")
+                    .generateCertificates(input)
+                    .toArray(X509Certificate[]::new);
+        } catch (IOException | GeneralSecurityException exception) {
+            throw new InvalidInputException(certificateFile + ": cannot read a certificate: " + exception, exception);
+        }
+    }
+
     private SslContextBuilder startServerContext() {
         try {
-            return SslContextBuilder.forServer(certificateFile.toFile(), privateKeyFile.toFile())
+            return SslContextBuilder.forServer(readPrivateKey(), readCertificates())
                     .trustManager(authorityCertificateFile.toFile())
                     .protocols("TLSv1.3", "TLSv1.2");
         } catch (IllegalArgumentException exception) {
