@@ -9,11 +9,16 @@
 #     On a server host, runs its node in the foreground, on new data if WORK_DIRECTORY has none.
 #     On a load host, runs its partition of the benchmark and writes WORK_DIRECTORY/part-N.json.
 #     The process id goes to WORK_DIRECTORY/pid.
+#
+#   DEPLOYMENT_DIRECTORY/cluster_benchmark.sh rebalance LOG_FILE DELAY_SECONDS...
+#     On one load host, beside the `run` whose output goes to LOG_FILE. Waits for the warm-up to begin, and then runs
+#     `cluster rebalance` after each delay in turn.
 set -euo pipefail
 
 script_path=$(readlink -f "${BASH_SOURCE[0]}")
 script_directory=$(dirname "$script_path")
 scenario_start=2027-01-12T18:00:00Z
+warm_up_timeout_seconds=1800
 # The generator's own collector pauses and page faults would count as the cluster's latency.
 generator_java_options=(-XX:+UseShenandoahGC -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 -XX:+AlwaysPreTouch
   -XX:+UseTransparentHugePages)
@@ -63,10 +68,29 @@ run_host() {
   exit_with_error "host '$host' is in neither server-hosts nor load-hosts of $script_directory"
 }
 
+rebalance_during_warm_up() {
+  local log_file=$1 delay_seconds
+  shift
+  until grep --quiet --no-messages '^Warming up' "$log_file"; do
+    [ "$SECONDS" -lt "$warm_up_timeout_seconds" ] ||
+      exit_with_error "$log_file shows no warm-up after $warm_up_timeout_seconds s"
+    sleep 0.5
+  done
+  SECONDS=0
+  for delay_seconds in "$@"; do
+    sleep "$delay_seconds"
+    echo "Rebalance starts at second $SECONDS of the warm-up"
+    "$script_directory/program/bin/gridmarket" cluster rebalance --cluster "$script_directory/cluster/cluster.json"
+    echo "Rebalance ended at second $SECONDS of the warm-up"
+  done
+}
+
 if [ "${1:-}" = prepare ] && [ $# -ge 4 ] && [ $# -le 5 ]; then
   prepare_deployment "${@:2}"
 elif [ "${1:-}" = run ] && [ $# -ge 3 ]; then
   run_host "${@:2}"
+elif [ "${1:-}" = rebalance ] && [ $# -ge 3 ]; then
+  rebalance_during_warm_up "${@:2}"
 else
-  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS [CLOCK_START]' or 'run HOST WORK_DIRECTORY [BENCH_OPTION...]'"
+  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS [CLOCK_START]', 'run HOST WORK_DIRECTORY [BENCH_OPTION...]' or 'rebalance LOG_FILE DELAY_SECONDS...'"
 fi
