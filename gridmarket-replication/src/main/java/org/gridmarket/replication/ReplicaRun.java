@@ -92,10 +92,15 @@ final class ReplicaRun<C> {
     /** After {@link #execute}, returns the damage that the next run must repair. */
     @Nullable
     Damage getDamage() {
+        if (!(termination.join() instanceof CorruptDataException cause)) {
+            return damage;
+        }
+        if (damage != null) {
+            // This run never opened the log, which still ends where it did at the first report.
+            return new Damage(cause, damage.lastPosition());
+        }
         ReplicaStorage loaded = storage;
-        return termination.join() instanceof CorruptDataException cause
-                ? new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition())
-                : damage;
+        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition());
     }
 
     /** Returns null unless Raft is running. */

@@ -96,15 +96,48 @@ class RecoveryTest extends ClusterFixture {
 
     @Test
     void damagedReplicaKeepsTheOnlyCopyOfAcknowledgedEntries() throws IOException {
+        leaveOnlyCopyOnA();
+        cluster.getNode("a").log().reportCorruption("a damaged history record");
+        // The replica stops asynchronously, and until then could still send its entries to c.
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().contains(", to repair"));
+
+        assertDamagedReplicaWaits();
+    }
+
+    @Test
+    void secondCorruptionReportKeepsTheOnlyCopyOfAcknowledgedEntries() throws IOException {
+        leaveOnlyCopyOnA();
+        for (String reason : List.of("first report", "second report")) {
+            cluster.getNode("a").log().reportCorruption(reason);
+            cluster.waitFor(() -> cluster.getStatus("a").waitingFor().matches(".*, to repair .*" + reason));
+        }
+
+        assertDamagedReplicaWaits();
+    }
+
+    @Test
+    void damagedReplicaRecoversIfAPeerReceivedItsEntriesFirst() throws IOException {
+        leaveOnlyCopyOnA();
+        cluster.reconnectNode("c");
+        cluster.assertNoValueLost("c");
+        cluster.getNode("a").log().reportCorruption("a damaged history record");
+        cluster.startNodes("b");
+
+        cluster.assertNoValueLost("a", "b", "c");
+        assertThat(cluster.getDirectory("a").resolve("quarantine")).isNotEmptyDirectory();
+    }
+
+    /** Commits values on a and b, and then rolls b back. It leaves b stopped and c isolated. */
+    private void leaveOnlyCopyOnA() throws IOException {
         cluster.backUpDisk("b");
         startMembers();
         cluster.isolateNode("c");
         cluster.commitValues(3);
         cluster.stopNodes("b");
         cluster.rollBackDisk("b");
-        cluster.getNode("a").log().reportCorruption("a damaged history record");
-        // The replica stops asynchronously, and until then could still send its entries to c.
-        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().contains(", to repair"));
+    }
+
+    private void assertDamagedReplicaWaits() throws IOException {
         cluster.reconnectNode("c");
         cluster.startNodes("b");
 
