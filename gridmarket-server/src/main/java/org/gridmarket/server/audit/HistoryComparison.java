@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
@@ -21,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Only the first difference is reported.
  */
 final class HistoryComparison implements Closeable {
+    private static final int SECTOR_BYTES = 512;
 
     private final Path directory;
     private final Violations violations;
     private @Nullable HistoryReader reader;
-    private LongPredicate mayHaveLostWrite = position -> false;
+    private @Nullable History history;
     private long retainedPosition;
     private long storedEndPosition;
 
@@ -33,10 +33,9 @@ final class HistoryComparison implements Closeable {
         this.directory = replica.getHistoryDirectory();
         this.violations = violations;
         try {
-            History history = History.openAfterCrash(
+            history = History.openAfterCrash(
                     directory, ReplicaDirectories.readDurableBytesByFileName(replica.getLogDirectory()));
             reader = HistoryReader.createSequential(history);
-            mayHaveLostWrite = history::mayHaveLostWrite;
             retainedPosition = history.getRetainedPosition();
             storedEndPosition = history.getEndPosition();
         } catch (IOException exception) {
@@ -61,11 +60,27 @@ final class HistoryComparison implements Closeable {
         }
     }
 
-    /** A file's length can reach the disk before its data, which then reads as zeros. */
-    private boolean hasOnlyLostWrites(ByteBuffer stored, ByteBuffer expected, long startPosition) {
-        return IntStream.range(0, stored.limit())
+    private boolean hasOnlyLostWrites(ByteBuffer stored, ByteBuffer expected, long startPosition) throws IOException {
+        // Listed first, because the next read reuses the buffer behind stored.
+        int[] offsets = IntStream.range(0, stored.limit())
                 .filter(offset -> stored.get(offset) != expected.get(offset))
-                .allMatch(offset -> stored.get(offset) == 0 && mayHaveLostWrite.test(startPosition + offset));
+                .toArray();
+        for (int offset : offsets) {
+            if (!isLostWrite(startPosition + offset)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A file's length can reach the disk before its data, which then reads as zeros to the end of a sector or the file. */
+    private boolean isLostWrite(long position) throws IOException {
+        if (history == null || reader == null || !history.mayHaveLostWrite(position)) {
+            return false;
+        }
+        long fileOffset = position - history.getSegment(position).startPosition();
+        ByteBuffer bytes = reader.readBytes(position, SECTOR_BYTES - (int) (fileOffset % SECTOR_BYTES));
+        return bytes.equals(ByteBuffer.allocate(bytes.remaining()));
     }
 
     /** Checks that the replica has stored, and so perhaps sent, no event that the log does not produce. */

@@ -208,7 +208,7 @@ public final class History implements Closeable {
     }
 
     /** Returns the segment that holds {@code position}, which must be before the end. */
-    Segment getSegment(long position) {
+    public Segment getSegment(long position) {
         if (position < retainedPosition) {
             return compactedByStartPosition.floorEntry(position).getValue();
         }

@@ -172,6 +172,21 @@ class AuditTest {
     }
 
     @Test
+    void acceptsALostSectorButNoShorterRunOfZeros() throws IOException {
+        copyRecordedRun();
+        Path segment = findHistorySegment();
+        byte[] bytes = Files.readAllBytes(segment);
+        int sectorEnd = (bytes.length - 100) / 512 * 512;
+        Arrays.fill(bytes, sectorEnd - 100, sectorEnd, (byte) 0);
+        Files.write(segment, bytes);
+        assertThat(listFailedChecks()).isEmpty();
+
+        Arrays.fill(bytes, sectorEnd + 10, sectorEnd + 50, (byte) 0);
+        Files.write(segment, bytes);
+        assertThat(listFailedChecks()).containsExactly(Check.HISTORY);
+    }
+
+    @Test
     void findsStoredEventsThatTheLogDoesNotProduce() throws IOException {
         copyRecordedRun();
         Path segment = findHistorySegment();
