@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
@@ -26,10 +25,8 @@ import org.gridmarket.replication.raft.RaftEndpoint;
 import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.SnapshotTransfer;
-import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.ReportSet;
-import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +45,7 @@ final class RaftNode<C> {
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
     private final SnapshotOffer snapshotOffer;
-    /** A copy for {@link #getStatus}. It counts election and membership entries too. */
-    private volatile long libraryAppliedIndex;
+    private final LeadershipTransfers transfers;
 
     RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
         this.context = context;
@@ -61,6 +57,7 @@ final class RaftNode<C> {
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
+        this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag());
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -74,6 +71,7 @@ final class RaftNode<C> {
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
+        transfers.startChecks();
     }
 
     void stop() throws InterruptedException {
@@ -117,61 +115,8 @@ final class RaftNode<C> {
         return barrier;
     }
 
-    /** Asks the target first, because appends fail from the start of a transfer until the new leader has applied its log. */
     CompletableFuture<Void> transferLeadership(String nodeId) {
-        if (!driver.isLeading()) {
-            throw new ReplicationException(ReplicationException.Reason.NOT_LEADER, "the replica is not the leader");
-        }
-        if (nodeId.equals(context.transport().getNodeId())) {
-            return CompletableFuture.completedFuture(null);
-        }
-        long minAppliedIndex = context.storage().getLastPosition().index() - RaftSettings.MAX_CAUGHT_UP_LAG;
-        return new PeerProber(context.transport(), context.groupId())
-                .requestReport(nodeId)
-                .thenAcceptAsync(
-                        report -> {
-                            if (!report.getRejoined() || report.getAppliedIndex() < minAppliedIndex) {
-                                throw new ReplicationException(
-                                        ReplicationException.Reason.BUSY, "node " + nodeId + " has not caught up");
-                            }
-                            Status status = node.transferLeadershipTo(RaftConversions.toPeerId(nodeId));
-                            if (!status.isOk()) {
-                                throw RaftStatuses.toException(status);
-                            }
-                            endpoint.sendDeferredEntries();
-                        },
-                        context.workers());
-    }
-
-    /**
-     * If this replica was elected with a long backlog to apply, as after a restart, asks a peer with less than half that
-     * backlog to campaign. The library transfers no leadership before the backlog is applied.
-     */
-    @SuppressWarnings("FutureReturnValueIgnored") // The next call asks again.
-    private void yieldLeadershipIfLagging() {
-        if (!node.isLeader(false) || driver.isLeading()) {
-            return;
-        }
-        LogPosition lastPosition = context.storage().getLastPosition();
-        long backlog = lastPosition.index() - getAppliedIndex();
-        if (backlog <= RaftSettings.MAX_CAUGHT_UP_LAG) {
-            return;
-        }
-        long term = context.storage().getTerm();
-        PeerProber prober = new PeerProber(context.transport(), context.groupId());
-        AtomicBoolean hasSuccessor = new AtomicBoolean();
-        for (String memberId : Memberships.listMembers(context.storage().getMembership())) {
-            if (endpoint.isResponding(memberId)) {
-                prober.requestReport(memberId).thenAccept(report -> {
-                    if (report.getRejoined()
-                            && report.getLastLogTerm() == term
-                            && lastPosition.index() - report.getAppliedIndex() < backlog / 2
-                            && hasSuccessor.compareAndSet(false, true)) {
-                        endpoint.requestCampaign(memberId, term);
-                    }
-                });
-            }
-        }
+        return transfers.transferTo(nodeId);
     }
 
     CompletableFuture<Void> changeMembers(Set<String> nodeIds) {
@@ -218,23 +163,17 @@ final class RaftNode<C> {
         ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
-                .setAppliedIndex(getAppliedIndex());
+                .setAppliedIndex(driver.readAppliedIndex())
+                .setApplyNanos(driver.getApplyNanos())
+                .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
         }
         return report.build();
     }
 
-    /** The library advances its index once per batch of entries, and the driver sees no membership entries. */
-    private long getAppliedIndex() {
-        return Math.max(node.getLastAppliedLogIndex(), driver.getAppliedIndex());
-    }
-
-    /** Runs the periodic work. It can block on the library's lock. */
-    void runMaintenance() {
-        libraryAppliedIndex = node.getLastAppliedLogIndex();
+    void releaseIdleSnapshot() {
         snapshotOffer.releaseIfIdle();
-        yieldLeadershipIfLagging();
     }
 
     @Nullable
@@ -256,7 +195,7 @@ final class RaftNode<C> {
                 members,
                 state == ReplicaStatus.State.LEADER ? listUnresponsiveFollowers(members) : List.of(),
                 storage.getLastPosition().index(),
-                Math.max(libraryAppliedIndex, driver.getAppliedIndex()),
+                driver.getAppliedIndex(),
                 storage.snapshots().getLatestPosition().index(),
                 describeWait(state, members, leaderId));
     }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRun<C> {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
     private static final long PROBE_INTERVAL_MILLIS = 100;
-    private static final long BACKLOG_CHECK_INTERVAL_MILLIS = 200;
+    private static final long IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS = 200;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
     /**
@@ -244,13 +244,13 @@ final class ReplicaRun<C> {
         long nextScrubNanos = System.nanoTime();
         long delayMillis = 0;
         while (!waitForTermination(delayMillis)) {
-            raftNode.runMaintenance();
+            raftNode.releaseIdleSnapshot();
             if (System.nanoTime() - nextScrubNanos >= 0) {
                 long scrubDelayNanos = scrubber.verifyNextFile().toNanos();
                 nextScrubNanos = System.nanoTime() + scrubDelayNanos;
             }
             delayMillis = Math.min(
-                    BACKLOG_CHECK_INTERVAL_MILLIS,
+                    IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS,
                     1 + TimeUnit.NANOSECONDS.toMillis(nextScrubNanos - System.nanoTime()));
         }
     }

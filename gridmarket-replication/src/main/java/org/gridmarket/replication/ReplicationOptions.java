@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
  * @param archiveRetention the minimum uptime for which compacted entries remain available for replay
  * @param scrubBytesPerSecond the rate at which each replica verifies its retained files
  * @param maxCatchUpReplay a starting replica copies a peer's snapshot only if its entries would take more CPU time than this
+ * @param maxLeaderLag a leader transfers its leadership to a follower that stores and applies entries this much earlier
  */
 public record ReplicationOptions(
         Duration electionTimeout,
@@ -19,7 +20,8 @@ public record ReplicationOptions(
         long snapshotEntryCount,
         Duration archiveRetention,
         long scrubBytesPerSecond,
-        Duration maxCatchUpReplay) {
+        Duration maxCatchUpReplay,
+        Duration maxLeaderLag) {
     /** The system properties {@code gridmarket.replication.<name>} override the values named here. */
     public static final ReplicationOptions DEFAULTS = new ReplicationOptions(
             Duration.ofMillis(readProperty("electionTimeoutMillis", 1000)),
@@ -28,7 +30,8 @@ public record ReplicationOptions(
             Duration.ofSeconds(readProperty(
                     "archiveRetentionSeconds", TimeUnit.DAYS.toSeconds(readProperty("archiveRetentionDays", 7)))),
             readProperty("scrubBytesPerSecond", 8 << 20),
-            Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)));
+            Duration.ofMillis(readProperty("maxCatchUpReplayMillis", 2000)),
+            Duration.ofMillis(readProperty("maxLeaderLagMillis", 400)));
 
     public ReplicationOptions {
         requirePositive("electionTimeout", electionTimeout.toMillis());
@@ -36,16 +39,29 @@ public record ReplicationOptions(
         requirePositive("snapshotEntryCount", snapshotEntryCount);
         requirePositive("archiveRetention", archiveRetention.toMillis());
         requirePositive("scrubBytesPerSecond", scrubBytesPerSecond);
+        requirePositive("maxLeaderLag", maxLeaderLag.toMillis());
     }
 
     public ReplicationOptions withElectionTimeout(Duration timeout) {
         return new ReplicationOptions(
-                timeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
+                timeout,
+                snapshotLogBytes,
+                snapshotEntryCount,
+                archiveRetention,
+                scrubBytesPerSecond,
+                maxCatchUpReplay,
+                maxLeaderLag);
     }
 
     public ReplicationOptions withSnapshotThresholds(long logBytes, long entryCount) {
         return new ReplicationOptions(
-                electionTimeout, logBytes, entryCount, archiveRetention, scrubBytesPerSecond, maxCatchUpReplay);
+                electionTimeout,
+                logBytes,
+                entryCount,
+                archiveRetention,
+                scrubBytesPerSecond,
+                maxCatchUpReplay,
+                maxLeaderLag);
     }
 
     public ReplicationOptions withArchiveRetention(Duration retention) {
@@ -55,12 +71,19 @@ public record ReplicationOptions(
                 snapshotEntryCount,
                 retention,
                 scrubBytesPerSecond,
-                maxCatchUpReplay);
+                maxCatchUpReplay,
+                maxLeaderLag);
     }
 
     public ReplicationOptions withMaxCatchUpReplay(Duration replay) {
         return new ReplicationOptions(
-                electionTimeout, snapshotLogBytes, snapshotEntryCount, archiveRetention, scrubBytesPerSecond, replay);
+                electionTimeout,
+                snapshotLogBytes,
+                snapshotEntryCount,
+                archiveRetention,
+                scrubBytesPerSecond,
+                replay,
+                maxLeaderLag);
     }
 
     private static long readProperty(String name, long defaultValue) {

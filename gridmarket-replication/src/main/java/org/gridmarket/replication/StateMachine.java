@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deterministic consumer of a {@link ReplicatedLog}.
  *
- * <p>Except for {@link #onAppendFailed}, calls never overlap and each happens-before the next, although the thread can
+ * <p>Except for {@link #onAppendFailed} and {@link #onTermEnd}, calls never overlap and each happens-before the next, although the thread can
  * change at a {@link #restore}. An exception stops the replica, which restarts later with {@link #restore}.
  *
  * @param <C> the context that a proposer attaches to an entry
@@ -50,6 +50,12 @@ public interface StateMachine<C> {
 
     /** Follows each {@link #onLeaderStart} once, also when the replica fails or closes. */
     void onLeaderStop();
+
+    /**
+     * This replica will never lead {@code term} again. Unlike {@link #onLeaderStop}, which still follows, it does not wait
+     * for the entries before it, so a slow replica can redirect its clients. Called on any thread, any number of times.
+     */
+    default void onTermEnd(long term) {}
 
     /**
      * An append will not come back with its context. The entry may still commit under another leader. Called on any

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
@@ -44,8 +45,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot");
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
+    private final BusyTimer applyTimer = new BusyTimer();
     private volatile boolean leading;
+    private volatile long leaderTerm;
     private volatile long appliedIndex;
+
+    /** It counts election and membership entries too, but advances only once per batch of entries. */
+    private final AtomicLong libraryAppliedIndex = new AtomicLong();
 
     StateMachineDriver(
             ReplicaContext context,
@@ -67,8 +73,27 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         return leading;
     }
 
+    /** Takes no lock, and may omit the election and membership entries since the last {@link #readAppliedIndex}. */
     long getAppliedIndex() {
-        return appliedIndex;
+        return Math.max(libraryAppliedIndex.get(), appliedIndex);
+    }
+
+    /** Can block on the library's lock. */
+    long readAppliedIndex() {
+        libraryAppliedIndex.accumulateAndGet(node.getLastAppliedLogIndex(), Math::max);
+        return getAppliedIndex();
+    }
+
+    long getApplyNanos() {
+        return applyTimer.getTotalNanos();
+    }
+
+    /** Tells the state machine if a later term has begun, and the apply thread has yet to reach that event. */
+    void reportEndedTerm() {
+        long term = leaderTerm;
+        if (leading && term < context.storage().getTerm()) {
+            stateMachine.onTermEnd(term);
+        }
     }
 
     @Override
@@ -117,7 +142,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         ByteBuffer data = entry.getData().slice();
         int sizeBytes = data.remaining();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
+        applyTimer.start();
         stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
+        applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
         replayCost.recordEntry(entry.getIndex(), cpuNanos);
@@ -184,6 +211,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         stopLeading();
         if (!context.termination().isDone()) {
             context.runOrFail(() -> stateMachine.onLeaderStart(term));
+            leaderTerm = term;
             leading = true;
             LOG.info("Leading group {} in term {}, after applying index {}", context.groupId(), term, appliedIndex);
         }

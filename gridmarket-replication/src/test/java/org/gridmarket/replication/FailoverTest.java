@@ -34,6 +34,26 @@ class FailoverTest extends ClusterFixture {
     }
 
     @Test
+    void blockedLeaderYieldsAndDeclinesTheTransferBack() throws IOException {
+        // The longer timeout excludes an election that is unrelated to the blocked apply thread.
+        cluster.options = ReplicationOptions.DEFAULTS;
+        startMembers();
+        String slowId = cluster.commitValues(1);
+        ListStateMachine slow = cluster.getNode(slowId).stateMachine();
+        slow.applyPermission = new CompletableFuture<>();
+        var unused = cluster.getNode(slowId).appendValue("blocked");
+
+        cluster.waitFor(() -> slow.endedTerm >= slow.leaderTerm);
+        assertThat(cluster.commitValues(1)).isNotEqualTo(slowId);
+
+        slow.applyPermission.complete(null);
+        cluster.assertNoValueLost("a", "b", "c");
+        cluster.callLeader(leader -> leader.log()
+                .transferLeadership(slowId)
+                .handle((result, error) -> assertThat(error).hasMessageContaining("recently too slow")));
+    }
+
+    @Test
     void electedReplicaWithAnApplyBacklogYieldsToACurrentPeer() throws IOException {
         startMembers();
         cluster.moveLeadership("a");

@@ -32,6 +32,8 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     /** 0 unless this replica leads. */
     volatile long leaderTerm;
 
+    volatile long endedTerm;
+
     private final Path historyDirectory;
 
     public ListStateMachine(Path historyDirectory) {
@@ -107,6 +109,11 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public void onLeaderStop() {
         leaderTerm = 0;
+    }
+
+    @Override
+    public void onTermEnd(long term) {
+        endedTerm = term;
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -111,6 +112,16 @@ public final class RaftEndpoint {
         return !snapshotInstall.isDone() || leaderCommitIndex - lastIndex > RaftSettings.MAX_CAUGHT_UP_LAG;
     }
 
+    /** Returns the commit index in the latest request from a leader. */
+    public long getLeaderCommitIndex() {
+        return leaderCommitIndex;
+    }
+
+    /** Returns the thread that handles the messages. {@link #close} cancels its periodic tasks. */
+    public ScheduledExecutorService getExecutor() {
+        return executor;
+    }
+
     /** Returns whether the present term began with a candidate that this replica refused, and has no known leader. */
     boolean hasRefusedLatestCandidate() {
         return refusedTerm != 0 && refusedTerm == getTerm();
@@ -153,7 +164,7 @@ public final class RaftEndpoint {
         deferral.sendDeferred();
     }
 
-    private List<String> listFollowerIds() {
+    public List<String> listFollowerIds() {
         return Memberships.listMembers(context.storage().getMembership()).stream()
                 .filter(memberId -> !memberId.equals(context.transport().getNodeId()))
                 .toList();

@@ -288,17 +288,28 @@ public final class ShardReplica {
         public void onLeaderStart(long term) {
             ShardLeader newLeader =
                     new ShardLeader(ShardReplica.this, node, Objects.requireNonNull(state), term, refusedCommandCount);
-            leader = newLeader;
+            synchronized (this) {
+                leader = newLeader;
+            }
             newLeader.getSequencer().start();
         }
 
         @Override
         public void onLeaderStop() {
-            ShardLeader oldLeader = leader;
-            leader = null;
-            if (oldLeader != null) {
-                oldLeader.stop();
+            onTermEnd(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void onTermEnd(long term) {
+            ShardLeader oldLeader;
+            synchronized (this) {
+                oldLeader = leader;
+                if (oldLeader == null || oldLeader.getTerm() > term) {
+                    return;
+                }
+                leader = null;
             }
+            oldLeader.stop();
         }
 
         @Override

@@ -1,0 +1,178 @@
+package org.gridmarket.replication;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.SlowLeaderDetector.Progress;
+import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.raft.RaftConversions;
+import org.gridmarket.replication.raft.RaftEndpoint;
+import org.gridmarket.replication.raft.RaftSettings;
+import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.rejoin.PeerProber;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a replica's leadership to a follower: on request, or because the replica is much slower than that follower. Its
+ * checks run on the endpoint's thread, which waits for neither the state machine nor the log's writes.
+ */
+@SuppressWarnings(
+        "FutureReturnValueIgnored") // The endpoint cancels the checks, and the next one repeats a failed probe.
+final class LeadershipTransfers {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfers.class);
+    private static final long CHECK_INTERVAL_MILLIS = 100;
+
+    private final ReplicaContext context;
+    private final NodeImpl node;
+    private final RaftEndpoint endpoint;
+    private final StateMachineDriver<?> driver;
+    private final PeerProber prober;
+    private final SlowLeaderDetector detector;
+    private final LeadershipBackoff backoff = new LeadershipBackoff();
+    private final Set<String> probedFollowerIds = new HashSet<>();
+
+    LeadershipTransfers(
+            ReplicaContext context,
+            NodeImpl node,
+            RaftEndpoint endpoint,
+            StateMachineDriver<?> driver,
+            Duration maxLeaderLag) {
+        this.context = context;
+        this.node = node;
+        this.endpoint = endpoint;
+        this.driver = driver;
+        this.prober = new PeerProber(context.transport(), context.groupId());
+        this.detector = new SlowLeaderDetector(maxLeaderLag);
+    }
+
+    void startChecks() {
+        endpoint.getExecutor()
+                .scheduleWithFixedDelay(
+                        () -> context.runOrFail(this::checkProgress),
+                        CHECK_INTERVAL_MILLIS,
+                        CHECK_INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    boolean isInBackoff() {
+        return backoff.isActive(System.nanoTime());
+    }
+
+    /** Asks the target first, because appends fail from the start of a transfer until the new leader has applied its log. */
+    CompletableFuture<Void> transferTo(String nodeId) {
+        if (!driver.isLeading()) {
+            throw new ReplicationException(ReplicationException.Reason.NOT_LEADER, "the replica is not the leader");
+        }
+        if (nodeId.equals(context.transport().getNodeId())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long lastIndex = node.getLastLogIndex();
+        return prober.requestReport(nodeId)
+                .thenAcceptAsync(
+                        report -> {
+                            if (report.getInLeadershipBackoff() || !isCaughtUp(report, lastIndex)) {
+                                throw new ReplicationException(
+                                        ReplicationException.Reason.BUSY,
+                                        "node " + nodeId
+                                                + (report.getInLeadershipBackoff()
+                                                        ? " was recently too slow to lead"
+                                                        : " has not caught up"));
+                            }
+                            Status status = startTransfer(nodeId);
+                            if (!status.isOk()) {
+                                throw RaftStatuses.toException(status);
+                            }
+                        },
+                        context.workers());
+    }
+
+    private static boolean isCaughtUp(ProbeReport report, long lastIndex) {
+        return report.getRejoined() && lastIndex - report.getAppliedIndex() <= RaftSettings.MAX_CAUGHT_UP_LAG;
+    }
+
+    private Status startTransfer(String nodeId) {
+        Status status = node.transferLeadershipTo(RaftConversions.toPeerId(nodeId));
+        endpoint.sendDeferredEntries();
+        return status;
+    }
+
+    private void checkProgress() {
+        long nowNanos = System.nanoTime();
+        Progress progress = getProgress();
+        if (!node.isLeader(false)) {
+            driver.reportEndedTerm();
+            backoff.recordFollowerProgress(progress.completedIndex(), endpoint.getLeaderCommitIndex(), nowNanos);
+        } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
+            endpoint.listFollowerIds().forEach(this::probeFollower);
+        }
+    }
+
+    private void probeFollower(String followerId) {
+        if (endpoint.isResponding(followerId) && probedFollowerIds.add(followerId)) {
+            prober.requestReport(followerId)
+                    .whenCompleteAsync(
+                            (report, error) -> {
+                                probedFollowerIds.remove(followerId);
+                                if (error == null) {
+                                    compareWithFollower(followerId, report);
+                                }
+                            },
+                            endpoint.getExecutor());
+        }
+    }
+
+    private void compareWithFollower(String followerId, ProbeReport report) {
+        long term = context.storage().getTerm();
+        if (!node.isLeader(false) || !report.getRejoined() || report.getLastLogTerm() != term) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        Progress follower =
+                new Progress(Math.min(report.getLastLogIndex(), report.getAppliedIndex()), report.getApplyNanos());
+        Progress leader = getProgress();
+        if (hasMuchLongerBacklog(report)) {
+            endpoint.requestCampaign(followerId, term);
+        } else if (detector.recordFollower(followerId, follower, report.getInLeadershipBackoff(), leader, nowNanos)
+                && isCaughtUp(report, node.getLastLogIndex())
+                && canFollowersElect()) {
+            LOG.warn(
+                    "Transferring group {} to {}, which is much faster. It has completed index {}, and this leader {}",
+                    context.groupId(),
+                    followerId,
+                    follower.completedIndex(),
+                    leader.completedIndex());
+            backoff.start(nowNanos);
+            // The library refuses a transfer until the term's first entry, or a change of membership, is applied.
+            if (!startTransfer(followerId).isOk()) {
+                endpoint.requestCampaign(followerId, term);
+            }
+        }
+    }
+
+    /** A slow disk can delay this replica's vote past every election timeout, which would leave the group with no leader. */
+    private boolean canFollowersElect() {
+        List<String> followerIds = endpoint.listFollowerIds();
+        return 2 * followerIds.stream().filter(endpoint::isResponding).count() > followerIds.size() + 1;
+    }
+
+    /** Returns whether this replica was elected with a long backlog, as after a restart, that is twice the follower's. */
+    private boolean hasMuchLongerBacklog(ProbeReport report) {
+        long lastIndex = node.getLastLogIndex();
+        long backlog = lastIndex - driver.getAppliedIndex();
+        return !driver.isLeading()
+                && backlog > RaftSettings.MAX_CAUGHT_UP_LAG
+                && lastIndex - report.getAppliedIndex() < backlog / 2;
+    }
+
+    private Progress getProgress() {
+        return new Progress(
+                Math.min(context.storage().getLastPosition().index(), driver.readAppliedIndex()),
+                driver.getApplyNanos());
+    }
+}

@@ -1,0 +1,107 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.gridmarket.replication.SlowLeaderDetector.Progress;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each replica is a function from virtual time, in milliseconds, to its progress. */
+class SlowLeaderDetectorTest {
+    private static final LongFunction<Progress> BLOCKED = millis -> createProgress(0, millis);
+    private static final LongFunction<Progress> SATURATED = millis -> createProgress(millis / 20, millis);
+
+    /** Applies entries four times a second, in a twentieth of the time. */
+    private static final LongFunction<Progress> HEALTHY_FOLLOWER =
+            millis -> createProgress((millis - millis % 250) / 20, millis / 20);
+
+    @Test
+    void detectsBlockedApplyThread() {
+        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, false)).hasValue(700L);
+    }
+
+    @Test
+    void detectsSlowDiskWithIdleApplyThread() {
+        assertThat(findDetectionMillis(millis -> createProgress(0, 0), HEALTHY_FOLLOWER, false))
+                .hasValue(700L);
+    }
+
+    @Test
+    void detectsSaturatedLeaderThatDoesNotLag() {
+        assertThat(findDetectionMillis(SATURATED, HEALTHY_FOLLOWER, false)).hasValue(1200L);
+    }
+
+    @Test
+    void waitsLongerForFollowerInBackoff() {
+        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, true)).hasValue(2300L);
+    }
+
+    @Test
+    void ignoresOverloadOfAllReplicas() {
+        assertThat(findDetectionMillis(BLOCKED, BLOCKED, false)).isEmpty();
+        assertThat(findDetectionMillis(SATURATED, SATURATED, false)).isEmpty();
+        assertThat(findDetectionMillis(SATURATED, millis -> createProgress(millis / 20 + 6, millis / 3), false))
+                .isEmpty();
+    }
+
+    @Test
+    void ignoresIdleFollowerThatMakesNoProgress() {
+        assertThat(findDetectionMillis(SATURATED, millis -> createProgress(0, 0), false))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300, 700, 900, 1200, 8000})
+    void ignoresEntryThatIsExpensiveOnAllReplicas(long costMillis) {
+        for (long followerDelayMillis = -300; followerDelayMillis <= 500; followerDelayMillis += 50) {
+            assertThat(findDetectionMillis(
+                            createExpensiveEntry(3000, costMillis),
+                            createExpensiveEntry(3000 + followerDelayMillis, costMillis),
+                            false))
+                    .as("follower delay of %d ms", followerDelayMillis)
+                    .isEmpty();
+        }
+    }
+
+    /** Entry 150 takes {@code costMillis}, and the others take no time. */
+    private static LongFunction<Progress> createExpensiveEntry(long startMillis, long costMillis) {
+        return millis -> createProgress(
+                millis < startMillis + costMillis ? Math.min(149, millis / 20) : millis / 20,
+                Math.max(0, Math.min(costMillis, millis - startMillis)));
+    }
+
+    private static Progress createProgress(long completedIndex, long applyMillis) {
+        return new Progress(completedIndex, TimeUnit.MILLISECONDS.toNanos(applyMillis));
+    }
+
+    /** Compares every sample, which is the case most prone to a false detection. */
+    private static Optional<Long> findDetectionMillis(
+            LongFunction<Progress> leader, LongFunction<Progress> follower, boolean isInBackoff) {
+        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
+        for (long millis = 0; millis < 20_000; millis += 100) {
+            long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
+            if (detector.recordFollower("b", follower.apply(millis), isInBackoff, leader.apply(millis), nanos)) {
+                return Optional.of(millis);
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Test
+    void requestsReportsOnlyForLaggingOrSaturatedLeader() {
+        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
+
+        assertThat(detector.recordLeader(createProgress(4, 30), 5, 100_000_000)).isFalse();
+        assertThat(detector.recordLeader(createProgress(9, 60), 10, 200_000_000))
+                .isFalse();
+        assertThat(detector.recordLeader(createProgress(9, 60), 15, 300_000_000))
+                .isTrue();
+        assertThat(detector.recordLeader(createProgress(19, 150), 20, 400_000_000))
+                .isTrue();
+    }
+}
