@@ -72,7 +72,7 @@ final class FaultCheckCommand implements Callable<Integer> {
     @Option(
             names = "--failover-limit-millis",
             paramLabel = "MS",
-            description = "The longest wait that passes after kill_leader, unless markets move.")
+            description = "The longest wait that passes for kill_leader and slow_writes, unless markets move.")
     private int failoverLimitMillis = 2000;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")

@@ -104,7 +104,7 @@ public final class FaultCheck {
         // A moving market also waits for the faults of other cells.
         if (!workloadOptions.movesMarkets()) {
             results.stream()
-                    .filter(result -> result.fault() == Fault.KILL_LEADER)
+                    .filter(result -> result.fault().hasFailoverLimit())
                     .forEach(result -> findings.checkThat(
                             Promise.FAILOVER, result.maxLatency().compareTo(failoverLimit) <= 0, result::toString));
         }

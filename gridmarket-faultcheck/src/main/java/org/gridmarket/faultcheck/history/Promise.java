@@ -13,7 +13,7 @@ public enum Promise {
     MONEY("settlement balances, and equals the charges that devices saw"),
     CUT_OFF_TRADING("cut-off feeders keep filling, and queue the rest"),
     RECOVERY("the cluster recovers from each fault without an operator"),
-    FAILOVER("every market decides again soon after its leader is killed"),
+    FAILOVER("every market decides again soon after its leader is killed or becomes slow"),
     DETERMINISM("no replica's state diverges from its peers'"),
     REPLAY("replay reproduces the fills and settlement that clients saw"),
     AUDIT("the audit of the logs is clean");

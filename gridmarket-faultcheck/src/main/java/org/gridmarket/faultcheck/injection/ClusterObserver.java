@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.injection;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import org.gridmarket.server.launcher.ClusterMonitor;
 /** What a fault needs to know about the cluster, and where it reports. */
 public record ClusterObserver(GridClient client, Recorder recorder, Findings findings) {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration WARM_UP_SAMPLE = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
     /** Waits until each shard with a replica on {@code nodeIds} has a leader and all its replicas. */
@@ -45,6 +47,28 @@ public record ClusterObserver(GridClient client, Recorder recorder, Findings fin
                         .map(id -> "feeder " + id + " decides nothing")
                         .toList());
         recorder.removeListener(availability);
+    }
+
+    /**
+     * Waits for a second in which every feeder decides and no command is late. The checker's own JVM starts cold, and its
+     * backlog would otherwise count as the first fault's wait.
+     */
+    void awaitWarmUp(Collection<String> nodeIds) throws InterruptedException {
+        List<String> feederIds = listFeederIds(nodeIds);
+        awaitNoProblems(
+                this::sampleAvailability,
+                sample -> sample.listSilentFeeders(feederIds).isEmpty()
+                                && sample.getMaxLatency(feederIds).compareTo(WARM_UP_SAMPLE) < 0
+                        ? List.of()
+                        : List.of("commands wait over " + WARM_UP_SAMPLE.toMillis() + " ms before any fault"));
+    }
+
+    private Availability sampleAvailability() {
+        Availability availability = new Availability();
+        recorder.addListener(availability);
+        Uninterruptibles.sleepUninterruptibly(WARM_UP_SAMPLE);
+        recorder.removeListener(availability);
+        return availability;
     }
 
     void awaitSpare(String nodeId) throws InterruptedException {

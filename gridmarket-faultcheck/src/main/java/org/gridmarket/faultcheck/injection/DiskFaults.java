@@ -99,6 +99,18 @@ final class DiskFaults {
         holdSetting(target, Shim.Setting.SYNC_DELAY_MILLIS, target.random().nextLong(50, 800));
     }
 
+    /**
+     * Each write takes 125 ms to 8 s, which slows the apply thread while heartbeats continue. It lasts long enough for leader
+     * balancing to try to return the shard.
+     */
+    static void delayWrites(Target target) throws IOException, InterruptedException {
+        long delayMillis = 125L << target.random().nextInt(7);
+        target.writeNote("each write takes " + delayMillis + " ms");
+        target.getLeader().getShim().setValue(Shim.Setting.WRITE_DELAY_MILLIS, delayMillis);
+        target.sleepBetween(13_000, 15_000);
+        target.getLeader().getShim().setValue(Shim.Setting.WRITE_DELAY_MILLIS, 0);
+    }
+
     static void holdSetting(Target target, Shim.Setting setting, long value) throws IOException, InterruptedException {
         target.getLeader().getShim().setValue(setting, value);
         target.sleepBetween(1000, 5000);

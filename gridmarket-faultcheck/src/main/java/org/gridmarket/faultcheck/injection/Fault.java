@@ -27,6 +27,7 @@ public enum Fault {
     TORN_LOG(DiskFaults::tearLog),
     CORRUPT_FILE(DiskFaults::corruptFile),
     SLOW_DISK(DiskFaults::delaySyncs),
+    SLOW_WRITES(DiskFaults::delayWrites),
     STALLED_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.SYNC_DELAY_MILLIS, Long.MAX_VALUE)),
     FULL_DISK(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_DISK_FULL, 1)),
     FAILING_FSYNC(target -> DiskFaults.holdSetting(target, Shim.Setting.IS_SYNC_FAILING, 1)),
@@ -51,6 +52,11 @@ public enum Fault {
     /** Returns whether the fault affects all cells. Other faults run in several cells at once. */
     boolean isClusterWide() {
         return this == RESTART_ALL || this == CUT_PARENTS || needsSpare();
+    }
+
+    /** Returns whether no command may wait longer than the failover limit during this fault. */
+    public boolean hasFailoverLimit() {
+        return this == KILL_LEADER || this == SLOW_WRITES;
     }
 
     private boolean needsSpare() {

@@ -48,6 +48,7 @@ public final class FaultSchedule {
             throws InterruptedException, ExecutionException {
         // A replacement would change the cells, so only the fault that tests it turns it on.
         new ClusterMaintenance(observer.client()).setReplacementDelay(0);
+        observer.awaitWarmUp(cluster.listNodeIds());
         Deque<Fault> faults = drawFaults(kinds, faultCount);
         ExecutorService threads = Executors.newCachedThreadPool();
         try {

@@ -20,6 +20,7 @@ final class Shim {
         IS_DISK_FULL,
         IS_SYNC_FAILING,
         SYNC_DELAY_MILLIS,
+        WRITE_DELAY_MILLIS,
         CLOCK_OFFSET_SECONDS
     }
 

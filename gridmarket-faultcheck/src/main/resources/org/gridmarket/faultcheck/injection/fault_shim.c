@@ -26,6 +26,7 @@ struct control {
     int64_t is_disk_full;
     int64_t is_sync_failing;
     int64_t sync_delay_millis;
+    int64_t write_delay_millis;
     int64_t clock_offset_seconds;
 };
 
@@ -56,15 +57,19 @@ static bool is_data_file(int descriptor) {
            strncmp(path, data_directory, strlen(data_directory)) == 0;
 }
 
+// The delay is read again after each step, so that healing ends a stalled call.
+static void sleep_millis(const volatile int64_t *delay_millis) {
+    for (int64_t waited_millis = 0; waited_millis < *delay_millis; waited_millis += 10) {
+        usleep(10000);
+    }
+}
+
 static int sync_file(long system_call, int descriptor) {
     struct stat status;
     if (!is_data_file(descriptor) || fstat(descriptor, &status) != 0) {
         return syscall(system_call, descriptor);
     }
-    // The delay is read again after each step, so that healing ends a stalled call.
-    for (int64_t waited_millis = 0; waited_millis < control->sync_delay_millis; waited_millis += 10) {
-        usleep(10000);
-    }
+    sleep_millis(&control->sync_delay_millis);
     if (control->is_sync_failing) {
         errno = EIO;
         return -1;
@@ -85,6 +90,9 @@ static ssize_t write_file(long system_call, int descriptor, const void *data, si
     if (control->is_disk_full && is_data_file(descriptor)) {
         errno = ENOSPC;
         return -1;
+    }
+    if (control->write_delay_millis > 0 && is_data_file(descriptor)) {
+        sleep_millis(&control->write_delay_millis);
     }
     ssize_t result = syscall(system_call, descriptor, data, count, offset);
     bool is_synchronous = result > 0 && (fcntl(descriptor, F_GETFL) & O_DSYNC) && is_data_file(descriptor);
