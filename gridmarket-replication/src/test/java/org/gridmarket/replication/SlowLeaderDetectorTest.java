@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each replica is a function from virtual time, in milliseconds, to its progress. */
+@SuppressWarnings("UnnecessaryLambda") // The constants are test data.
 class SlowLeaderDetectorTest {
     private static final LongFunction<Progress> BLOCKED = millis -> createProgress(0, millis);
     private static final LongFunction<Progress> SATURATED = millis -> createProgress(millis / 20, millis);
