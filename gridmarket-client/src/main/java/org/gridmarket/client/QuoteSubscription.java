@@ -9,7 +9,7 @@ import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.QuoteBatch;
 
-/** Delivers the markets' current quotes, whole, at least twice a second. */
+/** Delivers the markets' current quotes, whole, about four times a second. */
 public final class QuoteSubscription extends Subscription {
     private final Consumer<Quote> listener;
     private final Map<Integer, QuoteUpdateCodec> codecsByShardId = new ConcurrentHashMap<>();

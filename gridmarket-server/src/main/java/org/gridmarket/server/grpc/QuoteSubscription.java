@@ -8,14 +8,11 @@ import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.server.shard.ShardLeader;
 
-/** The quotes of some markets on every second tick, as differences. It is not thread-safe. */
+/** The quotes of some markets on every tick, as differences. It is not thread-safe. */
 final class QuoteSubscription {
-    private static final int TICKS_PER_UPDATE = 2;
-
     private final ShardLeader leader;
     private final List<String> marketIds;
     private final QuoteUpdateCodec codec = new QuoteUpdateCodec();
-    private long tickCount;
 
     QuoteSubscription(ShardLeader leader, List<String> marketIds) {
         Limits.checkRange("quote market count", marketIds.size(), 1, Limits.MAX_MARKETS_PER_SHARD);
@@ -26,7 +23,7 @@ final class QuoteSubscription {
     /** Returns the updates for one tick, which may be none. */
     QuoteBatch readUpdates() {
         QuoteBatch.Builder batch = QuoteBatch.newBuilder();
-        if (leader.awaitFirstTick().isDone() && tickCount++ % TICKS_PER_UPDATE == 0) {
+        if (leader.awaitFirstTick().isDone()) {
             List<Quote> quotes = leader.getState()
                     .query(view -> marketIds.stream()
                             .map(marketId -> leader.findQuote(view, marketId))
