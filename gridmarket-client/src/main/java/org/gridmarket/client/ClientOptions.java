@@ -21,7 +21,7 @@ public final class ClientOptions {
     String caCertificate;
 
     Duration timeout = Duration.ofSeconds(30);
-    Duration maxBatchDelay = Duration.ofMillis(10);
+    Duration maxBatchDelay = Duration.ofMillis(50);
     int maxPendingCommands = 200_000;
     boolean retriesOverload = true;
     Consumer<NettyChannelBuilder> channelCustomizer = builder -> {};
@@ -65,7 +65,10 @@ public final class ClientOptions {
         return copyWith(copy -> copy.timeout = newTimeout);
     }
 
-    /** Sets the longest wait for a batch to fill. The default is 10 ms. An idle client does not wait. */
+    /**
+     * Limits the wait for a batch to fill. The default limit is 50 ms. A leader requests 10 ms unless it is short of CPU,
+     * and an idle client does not wait.
+     */
     public ClientOptions withMaxBatchDelay(Duration delay) {
         Limits.checkRange("max batch delay in ms", delay.toMillis(), 0, 1000);
         return copyWith(copy -> copy.maxBatchDelay = delay);

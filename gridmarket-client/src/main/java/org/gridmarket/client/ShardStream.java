@@ -219,6 +219,7 @@ final class ShardStream {
         if (results.size() != batch.commands.size()) {
             throw new IllegalStateException(results.size() + " outcomes for " + batch.commands.size() + " commands");
         }
+        pacer.setRequestedInterval(result.getBatchIntervalMillis());
         boolean gapsExpected = queue.followsRejection(batch);
         List<PendingCommand> retries = new ArrayList<>();
         for (int index = batch.expiredCount; index < answered.length; index++) {

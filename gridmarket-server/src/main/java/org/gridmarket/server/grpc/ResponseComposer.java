@@ -114,6 +114,7 @@ final class ResponseComposer {
             item.setResult(BatchResult.newBuilder()
                     .setBatchId(reply.batchId())
                     .setDecisions(readDecisions(reader, outcome))
+                    .setBatchIntervalMillis(leader.getBatchIntervalMillis())
                     .addAllUndecided(listUndecided(outcome))
                     .setMinRoutingVersion(leader.getState().getMinRoutingVersion()));
         }

@@ -16,6 +16,8 @@ final class BatchingPolicy {
     /** The interval of a saturated node. It leaves a p99 of about 60 ms. */
     private static final long SATURATED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
 
+    private static final long MIN_BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
     private static final int IN_FLIGHT_BUDGET_COUNT = 3;
@@ -85,10 +87,22 @@ final class BatchingPolicy {
                 (getLoadedIntervalNanos() * inputsPerSecond / (inputsPerSecond + HALF_INTERVAL_INPUTS_PER_SECOND));
     }
 
+    /**
+     * Returns the interval that clients are asked to keep between batches. One batch for each entry delays a sole client no
+     * more, because the entry leaves as its batch arrives. Other clients wait twice, so only a busy node asks for that.
+     */
+    long getBatchIntervalNanos() {
+        return getCpuPressure() > 0 ? getLoadedIntervalNanos() : MIN_BATCH_INTERVAL_NANOS;
+    }
+
+    /** Returns at most 0 for a node with spare CPU, and 1 for a saturated one. */
+    private double getCpuPressure() {
+        return Math.min(1, (cpuUtilization - LOW_CPU_UTILIZATION) / (HIGH_CPU_UTILIZATION - LOW_CPU_UTILIZATION));
+    }
+
     private long getLoadedIntervalNanos() {
-        double cpuPressure = (cpuUtilization - LOW_CPU_UTILIZATION) / (HIGH_CPU_UTILIZATION - LOW_CPU_UTILIZATION);
         double forCpuNanos = MIN_LOADED_INTERVAL_NANOS
-                + Math.min(1, cpuPressure) * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
+                + getCpuPressure() * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
         double forCommitsNanos = Math.min((double) MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos);
         return Math.max(MIN_LOADED_INTERVAL_NANOS, (long) Math.max(forCpuNanos, forCommitsNanos));
     }

@@ -111,6 +111,10 @@ final class Sequencer {
         unloggedHash = hash;
     }
 
+    synchronized long getBatchIntervalNanos() {
+        return policy.getBatchIntervalNanos();
+    }
+
     synchronized long getQueuedCommandCount() {
         return commands.getCommandCount();
     }
@@ -179,14 +183,15 @@ final class Sequencer {
         }
         boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
         boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
-        long dueNanos = nextTickNanos;
+        long nominalNanos = lastEntryNanos + policy.getIntervalNanos();
+        long latestNanos = nominalNanos + policy.getToleranceNanos();
+        // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the batches.
+        long dueNanos = Math.max(nextTickNanos, latestNanos);
         if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
             boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
-            long nominalNanos = lastEntryNanos + policy.getIntervalNanos();
             // A batch has already waited in its client, so one that arrives near the nominal time waits no longer.
             boolean hasTimelyBatch = lastBatchNanos >= nominalNanos - policy.getToleranceNanos();
-            dueNanos = Math.min(
-                    dueNanos, isFull || hasTimelyBatch ? lastEntryNanos : nominalNanos + policy.getToleranceNanos());
+            dueNanos = isFull || hasTimelyBatch ? lastEntryNanos : latestNanos;
         }
         return Math.max(dueNanos, retryNanos);
     }

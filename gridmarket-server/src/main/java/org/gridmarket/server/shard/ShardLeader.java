@@ -1,5 +1,6 @@
 package org.gridmarket.server.shard;
 
+import org.gridmarket.server.clock.TimeSource;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -75,6 +76,11 @@ public final class ShardLeader {
     public boolean offerCommands(
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
         return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
+    }
+
+    /** Returns the time that a busy client should leave between its batches. */
+    public int getBatchIntervalMillis() {
+        return (int) (sequencer.getBatchIntervalNanos() / TimeSource.NANOS_PER_MILLI);
     }
 
     /** Counts a batch that was answered with a retry-after. */
