@@ -1,5 +1,6 @@
 package org.gridmarket.server.history;
 
+import org.gridmarket.protocol.SettledSlotEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,7 @@ public final class SettlementHistory {
         long slotStartMillis = rows.get(0).slotStartMillis();
         Map<String, Money> moneyByNodeId = new TreeMap<>();
         rows.forEach(row -> moneyByNodeId.merge(row.nodeId(), row.money(), Money::plus));
-        SettledSlot.Builder slot = SettledSlot.newBuilder().setLate(late);
-        moneyByNodeId.forEach((nodeId, money) ->
-                slot.addRows(MarketViewCodec.encode(new SettlementRow(slotStartMillis, nodeId, money))));
-        byte[] payload = slot.build().toByteArray();
+        byte[] payload = SettledSlotEncoder.encode(slotStartMillis, moneyByNodeId, late);
         return records.append(RecordKind.SETTLEMENT, previousPosition, payload, payload.length);
     }
 
