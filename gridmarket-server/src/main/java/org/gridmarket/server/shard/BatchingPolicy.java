@@ -40,6 +40,8 @@ final class BatchingPolicy {
     private double meanLatencyNanos;
     private double recentInputCount;
     private long lastInputNanos;
+    private long lastEntryNanos;
+    private long latenessNanos;
     private long lastTickCostNanos;
     private long sustainedTickCostNanos;
 
@@ -51,6 +53,14 @@ final class BatchingPolicy {
         recentInputCount *= Math.exp((lastInputNanos - nowNanos) / (RATE_WINDOW_SECONDS * 1e9));
         recentInputCount += count;
         lastInputNanos = nowNanos;
+    }
+
+    /** Records a proposal. After a late one, a paced client's next batch arrives early by as much, and must not wait. */
+    void recordEntry(long nowNanos) {
+        long intervalNanos = getIntervalNanos();
+        long excessNanos = nowNanos - lastEntryNanos - intervalNanos;
+        latenessNanos = pacesClients() ? Math.max(0, Math.min(intervalNanos / 2, latenessNanos + excessNanos)) : 0;
+        lastEntryNanos = nowNanos;
     }
 
     /** Records the time that the commands of one entry took to apply. */
@@ -92,7 +102,11 @@ final class BatchingPolicy {
      * more, because the entry leaves as its batch arrives. Other clients wait twice, so only a busy node asks for that.
      */
     long getBatchIntervalNanos() {
-        return getCpuPressure() > 0 ? getLoadedIntervalNanos() : MIN_BATCH_INTERVAL_NANOS;
+        return pacesClients() ? getLoadedIntervalNanos() : MIN_BATCH_INTERVAL_NANOS;
+    }
+
+    private boolean pacesClients() {
+        return getCpuPressure() > 0;
     }
 
     /** Returns at most 0 for a node with spare CPU, and 1 for a saturated one. */
@@ -107,9 +121,14 @@ final class BatchingPolicy {
         return Math.max(MIN_LOADED_INTERVAL_NANOS, (long) Math.max(forCpuNanos, forCommitsNanos));
     }
 
-    /** Returns how far an entry may be early or late, in order to leave just as a client's batch arrives. */
-    long getToleranceNanos() {
-        return getIntervalNanos() / 4;
+    /** Returns the time from which a client's batch makes the next entry leave at once. */
+    long getEarliestEntryNanos() {
+        return lastEntryNanos + getIntervalNanos() * 3 / 4 - latenessNanos;
+    }
+
+    /** Returns the time until which the next entry waits for a client's batch. */
+    long getLatestEntryNanos() {
+        return lastEntryNanos + getIntervalNanos() * 5 / 4;
     }
 
     int getEntryCommandLimit() {

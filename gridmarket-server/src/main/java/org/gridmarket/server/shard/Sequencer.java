@@ -52,7 +52,6 @@ final class Sequencer {
     private @Nullable Future<?> wakeUp;
     private long wakeUpNanos = NEVER;
     private long nextTickNanos;
-    private long lastEntryNanos;
     private long lastBatchNanos;
     private long retryNanos;
     private int inFlightEntryCount;
@@ -183,15 +182,14 @@ final class Sequencer {
         }
         boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
         boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
-        long nominalNanos = lastEntryNanos + policy.getIntervalNanos();
-        long latestNanos = nominalNanos + policy.getToleranceNanos();
+        long latestNanos = policy.getLatestEntryNanos();
         // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the batches.
         long dueNanos = Math.max(nextTickNanos, latestNanos);
         if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
             boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
             // A batch has already waited in its client, so one that arrives near the nominal time waits no longer.
-            boolean hasTimelyBatch = lastBatchNanos >= nominalNanos - policy.getToleranceNanos();
-            dueNanos = isFull || hasTimelyBatch ? lastEntryNanos : latestNanos;
+            boolean hasTimelyBatch = lastBatchNanos >= policy.getEarliestEntryNanos();
+            dueNanos = isFull || hasTimelyBatch ? lastBatchNanos : latestNanos;
         }
         return Math.max(dueNanos, retryNanos);
     }
@@ -233,7 +231,7 @@ final class Sequencer {
             return null;
         }
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos);
-        lastEntryNanos = nowNanos;
+        policy.recordEntry(nowNanos);
         countInFlight(proposal, 1);
         return proposal;
     }

@@ -89,6 +89,32 @@ class SequencerTest {
     }
 
     @Test
+    void givesEachBatchOfAPacedClientOneEntryWithoutDelayDespiteJitter() {
+        runLoad(1000, 4);
+        assertThat(sequencer.getBatchIntervalNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(10));
+        log.cpuUtilization = 0.9;
+        runLoad(1000, 4);
+        int intervalMillis = (int) TimeUnit.NANOSECONDS.toMillis(sequencer.getBatchIntervalNanos());
+        assertThat(intervalMillis).isGreaterThan(30);
+        for (int index = 0; index < 20; index++) {
+            runLoad(intervalMillis, 0);
+            offerBatch("warm-up", 200);
+        }
+        runLoad(intervalMillis, 0);
+        int entryCountBefore = log.entryCount;
+
+        int[] jitterMillis = {0, 7, -14, 7, 0};
+        for (int index = 0; index < 100; index++) {
+            offerBatch("paced", 200);
+            runLoad(intervalMillis + jitterMillis[index % jitterMillis.length], 0);
+        }
+
+        assertThat(log.entryCount - entryCountBefore).isEqualTo(100);
+        assertThat(maxLatencyMillis).containsEntry("paced", COMMIT_MILLIS + 4);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(300);
+    }
+
+    @Test
     void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
         for (int second = 0; second < 10; second++) {
             runLoad(1000, 500);
