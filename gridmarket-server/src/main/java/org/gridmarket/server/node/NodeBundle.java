@@ -36,6 +36,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-Xms1536m",
             "-Xmn96m",
             "-XX:MetaspaceSize=128m",
+            // By default a full collection leaves up to 5% of the old generation as filler, which looks like live arrays.
+            "-XX:MarkSweepDeadRatio=0",
             // The default inlining and loop optimization keep a node's only core compiling for minutes.
             "-XX:InlineSmallCode=700",
             "-XX:FreqInlineSize=100",
@@ -47,6 +49,12 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "--enable-native-access=ALL-UNNAMED",
             // SOFAJRaft has old generated code. docs/security.md describes the exposure.
             "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
+            // One pool of small chunks for all sockets, and no large buffers kept by each thread.
+            "-Dio.grpc.netty.useCustomAllocator=false",
+            "-Dio.netty.allocator.type=pooled",
+            "-Dio.netty.allocator.maxOrder=7",
+            "-Djdk.nio.maxCachedBufferSize=262144",
+            "-Djraft.recyclers.maxCapacityPerThread=0",
             "-Dio.netty.leakDetection.level=disabled");
 
     /** Override {@link #JVM_OPTIONS} for a Linux node that shares neither its core nor its memory with other nodes. */
