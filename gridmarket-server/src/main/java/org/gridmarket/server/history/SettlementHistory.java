@@ -1,6 +1,5 @@
 package org.gridmarket.server.history;
 
-import org.gridmarket.protocol.SettledSlotEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.TreeMap;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.SettledSlotEncoder;
 import org.gridmarket.protocol.v1.log.SettledSlot;
 
 /** The settlement of closed slots, which the markets retain only for a while, as a chain of one record per slot. */

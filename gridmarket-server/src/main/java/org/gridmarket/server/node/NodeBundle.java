@@ -36,7 +36,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-Xms1536m",
             "-Xmn96m",
             "-XX:MetaspaceSize=128m",
-            // By default a full collection leaves up to 5% of the old generation as filler, which looks like live arrays.
+            // By default a full collection leaves up to 5% of the old generation as filler, which looks like live
+            // arrays.
             "-XX:MarkSweepDeadRatio=0",
             // The default inlining and loop optimization keep a node's only core compiling for minutes.
             "-XX:InlineSmallCode=700",

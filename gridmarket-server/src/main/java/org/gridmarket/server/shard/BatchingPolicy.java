@@ -115,8 +115,8 @@ final class BatchingPolicy {
     }
 
     private long getLoadedIntervalNanos() {
-        double forCpuNanos = MIN_LOADED_INTERVAL_NANOS
-                + getCpuPressure() * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
+        double forCpuNanos =
+                MIN_LOADED_INTERVAL_NANOS + getCpuPressure() * (SATURATED_INTERVAL_NANOS - MIN_LOADED_INTERVAL_NANOS);
         double forCommitsNanos = Math.min((double) MAX_INTERVAL_NANOS, INTERVAL_TO_LATENCY_RATIO * meanLatencyNanos);
         return Math.max(MIN_LOADED_INTERVAL_NANOS, (long) Math.max(forCpuNanos, forCommitsNanos));
     }

@@ -183,7 +183,8 @@ final class Sequencer {
         boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
         boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
         long latestNanos = policy.getLatestEntryNanos();
-        // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the batches.
+        // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the
+        // batches.
         long dueNanos = Math.max(nextTickNanos, latestNanos);
         if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
             boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();

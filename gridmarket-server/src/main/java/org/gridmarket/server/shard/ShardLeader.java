@@ -1,6 +1,5 @@
 package org.gridmarket.server.shard;
 
-import org.gridmarket.server.clock.TimeSource;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.server.clock.TimeSource;
 import org.gridmarket.server.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
 

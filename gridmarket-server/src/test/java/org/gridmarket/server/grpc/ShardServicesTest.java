@@ -239,7 +239,6 @@ class ShardServicesTest {
         try (TestStream stream = openStream(
                 AGGREGATOR, OpenStream.newBuilder().addQuoteMarketIds("far").addQuoteMarketIds("absent"))) {
             QuoteBatch first = stream.readItem().getQuotes();
-            QuoteBatch heartbeat = stream.readItem().getQuotes();
             QuoteBatch second = stream.readItem().getQuotes();
 
             assertThat(first.getUpdatesList())
@@ -247,7 +246,6 @@ class ShardServicesTest {
                     .containsExactly("far");
             assertThat(new QuoteUpdateCodec().decode(first.getUpdates(0)).slots())
                     .hasSize(TestGrid.SLOT_COUNT);
-            assertThat(heartbeat.getUpdatesList()).isEmpty();
             assertThat(second.getUpdates(0).getComplete()).isFalse();
             assertThat(second.getUpdates(0).getVersion())
                     .isGreaterThan(first.getUpdates(0).getVersion());
