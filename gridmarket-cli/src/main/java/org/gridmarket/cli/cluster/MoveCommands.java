@@ -75,7 +75,7 @@ final class MoveCommands {
                 names = "--tolerance-percent",
                 paramLabel = "P",
                 description = "How far a shard's load may be from its target (default: ${DEFAULT-VALUE}).")
-        private int tolerancePercent = 10;
+        private int tolerancePercent = 5;
 
         @Option(names = "--ignore-cpu", description = "Assumes that all machines are equally fast.")
         private boolean ignoresCpu;

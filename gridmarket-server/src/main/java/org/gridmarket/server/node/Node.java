@@ -108,7 +108,7 @@ public final class Node {
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
-        addComponent(new MoveSupervisor(cache, control.createProposer(), transport, shards));
+        addComponent(new MoveSupervisor(cache, control, transport, shards));
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, shards);

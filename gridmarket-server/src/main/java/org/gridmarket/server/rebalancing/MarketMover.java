@@ -7,19 +7,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.GetMoveRequest;
+import org.gridmarket.protocol.control.ListRunningMovesRequest;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 
 /** Runs moves from outside the cluster, with an operator's client. Its methods block. */
 public final class MarketMover {
-    private static final long POLL_INTERVAL_MILLIS = 25;
+    private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final GridClient client;
 
@@ -56,26 +58,24 @@ public final class MarketMover {
      */
     public boolean runMoves(List<PlannedMove> moves, Consumer<Result> listener) throws InterruptedException {
         List<PlannedMove> waiting = new ArrayList<>(moves);
-        Map<PlannedMove, Long> runningIds = new LinkedHashMap<>();
+        Map<PlannedMove, CompletableFuture<MoveStatus>> startsByMove = new LinkedHashMap<>();
         boolean succeeded = true;
-        while (!waiting.isEmpty() || !runningIds.isEmpty()) {
-            waiting.removeIf(move -> tryStartMove(move, runningIds));
+        while (!waiting.isEmpty() || !startsByMove.isEmpty()) {
+            waiting.removeIf(move -> tryStartMove(move, startsByMove));
             Thread.sleep(POLL_INTERVAL_MILLIS);
-            for (Map.Entry<PlannedMove, Long> entry : Map.copyOf(runningIds).entrySet()) {
-                MoveStatus status = readStatus(entry.getKey());
-                if (status.getId() >= entry.getValue() && !status.getRunning()) {
-                    runningIds.remove(entry.getKey());
-                    succeeded &= status.getError().isEmpty();
-                    listener.accept(new Result(entry.getKey(), status.getError()));
-                }
+            for (Result result : listResults(startsByMove)) {
+                startsByMove.keySet().remove(result.move());
+                succeeded &= result.error().isEmpty();
+                listener.accept(result);
             }
         }
         return succeeded;
     }
 
-    private boolean tryStartMove(PlannedMove move, Map<PlannedMove, Long> runningIds) {
+    /** Does not wait for the start, so that the node records many in one change. */
+    private boolean tryStartMove(PlannedMove move, Map<PlannedMove, CompletableFuture<MoveStatus>> startsByMove) {
         Set<Integer> shardIds = Set.of(move.sourceShardId(), move.destinationShardId());
-        if (runningIds.keySet().stream()
+        if (startsByMove.keySet().stream()
                 .anyMatch(other ->
                         shardIds.contains(other.sourceShardId()) || shardIds.contains(other.destinationShardId()))) {
             return false;
@@ -84,11 +84,25 @@ public final class MarketMover {
                 .addAllMarketIds(move.listMarketIds())
                 .setDestinationShardId(move.destinationShardId())
                 .build();
-        runningIds.put(
-                move,
-                Futures.await(client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), request))
-                        .getId());
+        startsByMove.put(move, client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), request));
         return true;
+    }
+
+    private List<Result> listResults(Map<PlannedMove, CompletableFuture<MoveStatus>> startsByMove) {
+        List<Long> runningIds = Futures.await(client.callAnyNode(
+                        RebalancingGrpc.getListRunningMovesMethod(), ListRunningMovesRequest.getDefaultInstance()))
+                .getMoveIdsList();
+        List<Result> results = new ArrayList<>();
+        startsByMove.forEach((move, start) -> {
+            if (start.isDone() && !runningIds.contains(Futures.await(start).getId())) {
+                // The node's cache may also be too old to have the move.
+                MoveStatus status = readStatus(move);
+                if (status.getId() >= Futures.await(start).getId() && !status.getRunning()) {
+                    results.add(new Result(move, status.getError()));
+                }
+            }
+        });
+        return results;
     }
 
     private MoveStatus readStatus(PlannedMove move) {

@@ -14,6 +14,7 @@ import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.server.control.ControlView;
 
 /** The changes that a move makes to the control state. Each returns an empty change if {@code view} already has it. */
@@ -37,7 +38,7 @@ final class MoveChanges {
         }
         checkShardsIdle(view, List.of(sourceId, destinationId));
         MoveStatus move = MoveStatus.newBuilder()
-                .setId(view.getVersion() + 1)
+                .setId(computeNextMoveId(view))
                 .setSourceShardId(sourceId)
                 .setDestinationShardId(destinationId)
                 .setRunning(true)
@@ -45,12 +46,26 @@ final class MoveChanges {
         return createChange(view, markets.stream(), market -> market.setMove(move));
     }
 
-    static ControlChange assignToDestination(ControlView view, MarketMove move) {
+    static ControlChange recordUpdate(ControlView view, MoveUpdate update) {
+        return update.hasFinalError()
+                ? finishMove(view, update.getMove(), update.getFinalError())
+                : assignToDestination(view, update.getMove());
+    }
+
+    /** One version can start several moves. The version still counts, because a forced recovery can lose ids and skips versions. */
+    private static long computeNextMoveId(ControlView view) {
+        return 1
+                + view.getState().getMarketsList().stream()
+                        .mapToLong(market -> market.getMove().getId())
+                        .reduce(view.getVersion(), Math::max);
+    }
+
+    private static ControlChange assignToDestination(ControlView view, MarketMove move) {
         return createChange(
                 view, streamRunningMarkets(view, move), market -> market.setShardId(move.getDestinationShardId()));
     }
 
-    static ControlChange finishMove(ControlView view, MarketMove move, String error) {
+    private static ControlChange finishMove(ControlView view, MarketMove move, String error) {
         return createChange(
                 view,
                 streamRunningMarkets(view, move),

@@ -3,14 +3,12 @@ package org.gridmarket.server.rebalancing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
-import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffStep;
-import org.gridmarket.server.control.ControlView;
+import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.server.shard.ShardState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +34,8 @@ final class MoveDriver {
         /** Throws unless the control shard can commit. */
         void checkControlShard() throws InterruptedException;
 
-        ControlView updateControlState(Function<ControlView, ControlChange> planner) throws InterruptedException;
+        /** Returns a version of the control state that has {@code update}. After an exception it may still commit. */
+        long commitUpdate(MoveUpdate update) throws IOException, TimeoutException, InterruptedException;
     }
 
     MoveDriver(MarketMove move, ShardState source, Cluster cluster, int deliveryBytes) {
@@ -66,7 +65,8 @@ final class MoveDriver {
             progress = commitOnSource(transferMarkets(destination));
         }
         String error = progress.getError();
-        cluster.updateControlState(view -> MoveChanges.finishMove(view, move, error));
+        cluster.commitUpdate(
+                MoveUpdate.newBuilder().setMove(move).setFinalError(error).build());
         LOGGER.info(
                 "Move {} of {} markets from shard {} to shard {} {}",
                 move.getId(),
@@ -106,8 +106,8 @@ final class MoveDriver {
             return HandoffStep.newBuilder().setResume(destination.getError());
         }
         return HandoffStep.newBuilder()
-                .setRelease(cluster.updateControlState(view -> MoveChanges.assignToDestination(view, move))
-                        .getVersion());
+                .setRelease(cluster.commitUpdate(
+                        MoveUpdate.newBuilder().setMove(move).build()));
     }
 
     private HandoffProgress commitDelivery(HandoffDelivery delivery)

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeoutException;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.server.control.ControlCache;
-import org.gridmarket.server.control.ControlProposer;
+import org.gridmarket.server.control.ControlPlane;
 import org.gridmarket.server.control.ControlView;
 import org.gridmarket.server.history.InvalidRecordException;
 import org.gridmarket.server.shard.ShardHost;
@@ -38,13 +38,16 @@ public final class MoveSupervisor implements AutoCloseable {
     private final HandoffPeers peers;
     private final Set<Long> drivenMoveIds = ConcurrentHashMap.newKeySet();
 
+    /** The moves that have ended, but that the cache may still show as running. */
+    private final Set<Long> endedMoveIds = ConcurrentHashMap.newKeySet();
+
     /** One thread polls, and each shard that the node leads has at most one move. */
     private final ExecutorService threads = Executors.newCachedThreadPool(new DefaultThreadFactory("move", true));
 
-    public MoveSupervisor(ControlCache cache, ControlProposer proposer, NodeTransport transport, ShardHost shards) {
+    public MoveSupervisor(ControlCache cache, ControlPlane control, NodeTransport transport, ShardHost shards) {
         this.cache = cache;
         this.shards = shards;
-        peers = new HandoffPeers(cache, proposer, transport, shards);
+        peers = new HandoffPeers(cache, control, transport, shards);
         threads.execute(this::pollMoves);
     }
 
@@ -52,6 +55,7 @@ public final class MoveSupervisor implements AutoCloseable {
     public void close() {
         threads.shutdownNow();
         MoreExecutors.shutdownAndAwaitTermination(threads, CLOSE_TIMEOUT);
+        peers.close();
     }
 
     private void pollMoves() {
@@ -63,6 +67,7 @@ public final class MoveSupervisor implements AutoCloseable {
                 if (view.getVersion() != version) {
                     version = view.getVersion();
                     moves = MoveChanges.listRunningMoves(view);
+                    endedMoveIds.retainAll(moves.stream().map(MarketMove::getId).toList());
                 }
                 moves.forEach(this::startDriverIfLeader);
                 Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -75,7 +80,7 @@ public final class MoveSupervisor implements AutoCloseable {
     private void startDriverIfLeader(MarketMove move) {
         ShardReplica replica = shards.findReplica(move.getSourceShardId());
         ShardLeader leader = replica == null ? null : replica.findLeader();
-        if (leader != null && drivenMoveIds.add(move.getId())) {
+        if (leader != null && !endedMoveIds.contains(move.getId()) && drivenMoveIds.add(move.getId())) {
             threads.execute(() -> {
                 try {
                     runDriver(move, leader);
@@ -91,6 +96,7 @@ public final class MoveSupervisor implements AutoCloseable {
     private void runDriver(MarketMove move, ShardLeader leader) throws InterruptedException {
         try {
             new MoveDriver(move, leader.getState(), peers, DELIVERY_BYTES).completeMove();
+            endedMoveIds.add(move.getId());
         } catch (IOException | TimeoutException | RuntimeException exception) {
             LOGGER.warn(
                     "Move {} was interrupted, and the source's leader will continue it: {}",

@@ -1,11 +1,11 @@
 package org.gridmarket.server.rebalancing;
 
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.control.ControlChange;
@@ -14,9 +14,12 @@ import org.gridmarket.protocol.control.GetCpuTimesRequest;
 import org.gridmarket.protocol.control.GetMoveRequest;
 import org.gridmarket.protocol.control.ListMarketLoadsRequest;
 import org.gridmarket.protocol.control.ListMarketLoadsResponse;
+import org.gridmarket.protocol.control.ListRunningMovesRequest;
+import org.gridmarket.protocol.control.ListRunningMovesResponse;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.server.control.ControlCache;
 import org.gridmarket.server.control.ControlProposer;
 import org.gridmarket.server.control.ControlView;
@@ -28,20 +31,38 @@ import org.gridmarket.server.shard.ShardHost;
 /** The {@code Rebalancing} gRPC service. Its calls block, so they run off the event loop. */
 public final class RebalancingService extends RebalancingGrpc.RebalancingImplBase implements AutoCloseable {
 
+    private static final long NOT_PLANNED = -1;
+
     private final ControlCache cache;
-    private final ControlProposer proposer;
+    private final ChangeBatcher starts;
     private final ShardHost shards;
     private final ExecutorService executor = CallExecutors.createExecutor("rebalancing-call", 2);
 
     public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards) {
         this.cache = cache;
-        this.proposer = proposer;
+        starts = new ChangeBatcher(proposer::updateStateWithoutPropagationWait);
         this.shards = shards;
     }
 
     @Override
     public void startMove(StartMoveRequest request, StreamObserver<MoveStatus> observer) {
-        runOperatorCall(observer, () -> recordMove(request));
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
+            return starts.submitChange(view -> planStart(view, request, previousMoveId))
+                    .thenApply(view -> findLatestMove(view, request));
+        });
+    }
+
+    @Override
+    public void listRunningMoves(ListRunningMovesRequest request, StreamObserver<ListRunningMovesResponse> observer) {
+        runOperatorCall(
+                observer,
+                () -> ListRunningMovesResponse.newBuilder()
+                        .addAllMoveIds(MoveChanges.listRunningMoves(cache.getView()).stream()
+                                .map(MarketMove::getId)
+                                .toList())
+                        .build());
     }
 
     @Override
@@ -69,25 +90,15 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     @Override
     public void close() {
         executor.shutdownNow();
-    }
-
-    private MoveStatus recordMove(StartMoveRequest request) {
-        try {
-            long initialVersion = proposer.readLatestView().getVersion();
-            return findLatestMove(proposer.updateState(view -> planStart(view, request, initialVersion)), request);
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw Status.UNAVAILABLE
-                    .withDescription("the node is shutting down")
-                    .asRuntimeException();
-        }
+        starts.close();
     }
 
     /** A move that has already failed when the proposer plans again must not start a second time. */
-    private static ControlChange planStart(ControlView view, StartMoveRequest request, long initialVersion) {
+    private static ControlChange planStart(ControlView view, StartMoveRequest request, AtomicLong previousMoveId) {
         MoveStatus latest = findLatestMove(view, request);
+        previousMoveId.compareAndSet(NOT_PLANNED, latest.getId());
         boolean hasFailed =
-                latest.getId() > initialVersion && !latest.getError().isEmpty();
+                latest.getId() > previousMoveId.get() && !latest.getError().isEmpty();
         return hasFailed ? ControlChange.getDefaultInstance() : MoveChanges.startMove(view, request);
     }
 

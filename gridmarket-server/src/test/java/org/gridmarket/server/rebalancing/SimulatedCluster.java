@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.market.Operation;
@@ -19,7 +18,6 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.OperationCodec;
-import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -30,6 +28,7 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.server.control.ControlView;
@@ -201,9 +200,9 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     }
 
     @Override
-    public ControlView updateControlState(Function<ControlView, ControlChange> planner) {
-        runCall(() -> control = control.applyChange(planner.apply(control)));
-        return control;
+    public long commitUpdate(MoveUpdate update) {
+        runCall(() -> control = control.applyChange(MoveChanges.recordUpdate(control, update)));
+        return control.getVersion();
     }
 
     @Override
