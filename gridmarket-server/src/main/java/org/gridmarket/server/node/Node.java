@@ -36,6 +36,7 @@ import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpLimits;
 import org.gridmarket.server.http.HttpServer;
 import org.gridmarket.server.http.Router;
+import org.gridmarket.server.http.api.GatewayWarmUp;
 import org.gridmarket.server.http.api.HttpApi;
 import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.http.openadr.OpenAdrApi;
@@ -113,6 +114,7 @@ public final class Node {
         startGrpcServer(cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, shards);
         control.markServing();
+        GatewayWarmUp.startThread(client);
     }
 
     private NodeTransport startTransport(ControlCache cache) throws IOException {

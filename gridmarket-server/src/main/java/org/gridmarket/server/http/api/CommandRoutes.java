@@ -13,6 +13,7 @@ import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;
+import org.jspecify.annotations.Nullable;
 
 /** Places, amends and cancels orders. */
 final class CommandRoutes {
@@ -26,11 +27,26 @@ final class CommandRoutes {
         String deviceId = request.getPathId("deviceId");
         Field body = request.parseJsonBody();
         Command command = RequestBodies.readCommand(deviceId, body, Side.BUY);
+        String feederId = request.getQueryParameter("feederId")
+                .asOptional()
+                .map(Field::asId)
+                .orElse(null);
         CompletableFuture<CommandResult> result =
                 command.action() == Action.AMEND && !body.get("side").isPresent()
                         ? amendOnSameSide(client, command, RequestBodies.readCommand(deviceId, body, Side.SELL))
-                        : client.submit(command);
+                        : sendCommand(client, command, feederId);
         return result.thenApply(outcome -> respond(command, outcome));
+    }
+
+    /** Without {@code feederId}, the client asks every shard for a device that is not in its cache. */
+    private static CompletableFuture<CommandResult> sendCommand(
+            GridClient client, Command command, @Nullable String feederId) {
+        if (feederId == null) {
+            return client.submit(command);
+        }
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+        client.send(command, feederId, result::complete);
+        return result;
     }
 
     /**

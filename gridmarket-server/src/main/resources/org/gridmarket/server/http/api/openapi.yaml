@@ -16,6 +16,11 @@ paths:
     post:
       operationId: submitCommand
       summary: Places, amends or cancels an order, and returns the decision. A repeat returns the first decision.
+      parameters:
+        - name: feederId
+          in: query
+          description: The device's feeder, as in its events. It spares the node a search on every shard.
+          schema: {type: string}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Command"}}}

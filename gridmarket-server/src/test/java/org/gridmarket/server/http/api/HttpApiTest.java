@@ -126,6 +126,14 @@ class HttpApiTest {
     }
 
     @Test
+    void routesCommandByFeederParameter() {
+        String commands = enrolDevice("routed", "north-1") + "/commands";
+        api.call(404, "POST", commands + "?feederId=absent", formatPlace(1, "buy"));
+        JsonNode decision = api.post(commands + "?feederId=north-1", formatPlace(1, "buy"));
+        assertThat(api.post(commands, formatPlace(1, "buy"))).isEqualTo(decision);
+    }
+
+    @Test
     void amendmentWithoutSideKeepsSellSideAndCanBeRepeated() {
         String commands = enrolDevice("seller", "north-1") + "/commands";
         api.post(commands, formatPlace(1, "sell").replace("}", ", 'limitPricePerMwh': 90000}"));
