@@ -22,7 +22,7 @@ final class DeviceLocator {
     private static final int MAX_CACHED_DEVICES = 100_000;
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private record Destination(String token, int shardId) {}
+    private record Destination(String token, int shardId, boolean allowsStaleRead) {}
 
     private record Lookup(
             List<String> deviceIds, CompletableFuture<Void> sendSignal, CompletableFuture<Answer> result) {}
@@ -59,11 +59,25 @@ final class DeviceLocator {
         this.routing = routing;
     }
 
+    /** A device's feeder never changes, so only its absence needs a linearizable read, which takes three times the messages. */
     CompletableFuture<String> findFeederId(String token, String deviceId) {
         String feederId = findCachedFeederId(deviceId);
-        return feederId != null
-                ? CompletableFuture.completedFuture(feederId)
-                : locate(token, deviceId, null).thenApply(LocatedDevice::getFeederId);
+        if (feederId != null) {
+            return CompletableFuture.completedFuture(feederId);
+        }
+        return routing.resolve(token, List.of())
+                .thenCompose(table -> askShards(token, deviceId, table.shards().keySet(), /* allowsStaleRead= */ true))
+                .thenApply(this::cacheFeederId)
+                .exceptionallyCompose(failure -> isInconclusive(Futures.unwrap(failure))
+                        ? locate(token, deviceId, null)
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(LocatedDevice::getFeederId);
+    }
+
+    private static boolean isInconclusive(Throwable failure) {
+        return failure instanceof MarketMovedException
+                || (failure instanceof ClientException exception
+                        && exception.getKind() == ClientException.Kind.NOT_FOUND);
     }
 
     /** Asks the shard of {@code feederId}, or every shard if the feeder is not known. Fails with {@code NOT_FOUND}. */
@@ -71,21 +85,24 @@ final class DeviceLocator {
         String knownFeederId = feederId != null ? feederId : findCachedFeederId(deviceId);
         if (knownFeederId != null) {
             return routing.callMarketShard(
-                    token, knownFeederId, shardId -> askShards(token, deviceId, Set.of(shardId)));
+                    token,
+                    knownFeederId,
+                    shardId -> askShards(token, deviceId, Set.of(shardId), /* allowsStaleRead= */ false));
         }
         return routing.callWithTable(
                         token,
-                        table -> askShards(token, deviceId, table.shards().keySet()))
+                        table -> askShards(token, deviceId, table.shards().keySet(), /* allowsStaleRead= */ false))
                 .thenApply(this::cacheFeederId);
     }
 
     /** Completes as soon as one shard has the device, so that a shard without a leader delays only its own devices. */
     @SuppressWarnings("FutureReturnValueIgnored") // The returned future receives the failure.
-    private CompletableFuture<LocatedDevice> askShards(String token, String deviceId, Set<Integer> shardIds) {
+    private CompletableFuture<LocatedDevice> askShards(
+            String token, String deviceId, Set<Integer> shardIds, boolean allowsStaleRead) {
         CompletableFuture<LocatedDevice> located = new CompletableFuture<>();
         Futures.gather(
                         shardIds,
-                        shardId -> addToLookup(new Destination(token, shardId), deviceId)
+                        shardId -> addToLookup(new Destination(token, shardId, allowsStaleRead), deviceId)
                                 .thenAccept(answer -> answer.completeIfListed(deviceId, located)))
                 .whenComplete((answers, failure) -> {
                     if (!located.isDone()) {
@@ -126,6 +143,7 @@ final class DeviceLocator {
     private CompletableFuture<Answer> sendLookup(Destination destination, List<String> deviceIds) {
         LocateDevicesRequest request = LocateDevicesRequest.newBuilder()
                 .setShardId(destination.shardId())
+                .setAllowsStaleRead(destination.allowsStaleRead())
                 .addAllDeviceIds(new LinkedHashSet<>(deviceIds))
                 .build();
         return routing.callLeader(

@@ -241,7 +241,9 @@ final class ScriptedCluster implements AutoCloseable {
         public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
             synchronized (ScriptedCluster.this) {
                 LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder();
+                // A stale read may miss any device, and here it misses all.
                 request.getDeviceIdsList().stream()
+                        .filter(id -> !request.getAllowsStaleRead())
                         .map(shard.getQueries()::findDevice)
                         .filter(Objects::nonNull)
                         .forEach(detail -> response.addDevicesBuilder()

@@ -68,10 +68,15 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
 
     @Override
     public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
-        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+        QueryRunner.Query<LocateDevicesResponse> query = (caller, leader) -> {
             Limits.checkRange("device count", request.getDeviceIdsCount(), 0, WireLimits.MAX_LOCATED_DEVICES);
             return leader.getState().query(view -> findDevices(request, caller, view));
-        });
+        };
+        if (request.getAllowsStaleRead()) {
+            runner.runAfter(leader -> CompletableFuture.allOf(), request.getShardId(), observer, query);
+        } else {
+            runner.runLinearizable(request.getShardId(), observer, query);
+        }
     }
 
     @Override
