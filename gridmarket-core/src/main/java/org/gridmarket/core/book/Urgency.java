@@ -6,7 +6,7 @@ enum Urgency {
     /** The queue or the position has drifted, and nobody waits for the result. */
     ROUTINE(7),
     /** A little headroom has arrived in a shortage. Hundreds of siblings get theirs at the same time. */
-    ELEVATED(50),
+    ELEVATED(20),
     /** An order or another market waits for the result. */
     PROMPT(100),
     /** A curtailment or a review waits, so the scan needs no budget. */
