@@ -166,7 +166,6 @@ public final class Feeder implements Allocator {
     /** All markets close a slot at once, so the reviews before and after it do the parts that read the book. */
     private void continueSlotClose() {
         if (horizon.hasReachedGate(1)) {
-            book.prefetchOrdersAndSchedules();
             closer.accrueDenialsOfSlot();
         }
         if (hasClosedSlot) {

@@ -21,6 +21,9 @@ final class OrderCloser {
     /** No live order expires before this second. */
     private long nextExpirySecond = Limits.MAX_TIME_MILLIS / 1000;
 
+    /** The end of the last slot whose denials all queued orders have. */
+    private long accruedUntilSecond;
+
     OrderCloser(Book book, Trader trader) {
         this.book = book;
         this.trader = trader;
@@ -60,13 +63,20 @@ final class OrderCloser {
         orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));
     }
 
-    /** Accrues the denials up to the end of the current slot, for the orders that do not have them yet. */
+    /** Accrues the denials up to the end of the current slot, once. Later commands in the slot accrue their own. */
     void accrueDenialsOfSlot() {
-        long endSecond = horizon.getEndSecond(0);
-        for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.getWaitingSince(order) < endSecond && orders.isQueued(order)) {
-                accrueDenial(order, endSecond);
+        if (accruedUntilSecond < horizon.getEndSecond(0)) {
+            accruedUntilSecond = horizon.getEndSecond(0);
+            book.prefetchOrdersAndSchedules();
+            for (int order = 0; order < orders.getRowCount(); order++) {
+                accrueDenialAhead(order);
             }
+        }
+    }
+
+    private void accrueDenialAhead(int order) {
+        if (orders.getWaitingSince(order) < accruedUntilSecond && orders.isQueued(order)) {
+            accrueDenial(order, accruedUntilSecond);
         }
     }
 
@@ -106,8 +116,7 @@ final class OrderCloser {
     /** Ends the order if it is cancelled and holds no more fills; otherwise makes sure that it will expire. */
     void closeIfReleased(int order) {
         if (orders.isCancelled(order) && !orders.isReleasePending(order)) {
-            remove(order, 0);
-        } else {
+            remove(order, 0); } else { accrueDenialAhead(order);
             scheduleExpiry(orders.getDeadline(order));
         }
     }
@@ -129,5 +138,6 @@ final class OrderCloser {
 
     void transfer(Codec codec) {
         nextExpirySecond = codec.transfer(nextExpirySecond);
+accruedUntilSecond = codec.transfer(accruedUntilSecond);
     }
 }
