@@ -116,7 +116,9 @@ final class OrderCloser {
     /** Ends the order if it is cancelled and holds no more fills; otherwise makes sure that it will expire. */
     void closeIfReleased(int order) {
         if (orders.isCancelled(order) && !orders.isReleasePending(order)) {
-            remove(order, 0); } else { accrueDenialAhead(order);
+            remove(order, 0);
+        } else {
+            accrueDenialAhead(order);
             scheduleExpiry(orders.getDeadline(order));
         }
     }
@@ -138,6 +140,6 @@ final class OrderCloser {
 
     void transfer(Codec codec) {
         nextExpirySecond = codec.transfer(nextExpirySecond);
-accruedUntilSecond = codec.transfer(accruedUntilSecond);
+        accruedUntilSecond = codec.transfer(accruedUntilSecond);
     }
 }

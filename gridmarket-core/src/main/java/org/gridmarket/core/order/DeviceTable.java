@@ -144,11 +144,10 @@ public final class DeviceTable {
     }
 
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, devices);
-        deviceIds.collectHotObjects(objects);
+        Collections.addAll(objects, this, devices, deviceIds);
     }
 
     public int prefetch() {
-        return devices.prefetch() + deviceIds.prefetch();
+        return devices.prefetch();
     }
 }

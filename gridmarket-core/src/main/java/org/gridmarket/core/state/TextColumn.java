@@ -2,8 +2,6 @@ package org.gridmarket.core.state;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 
 /**
  * Columns of a {@link Table} that hold text without NUL characters, as UTF-8 packed four bytes to an int. The first words
@@ -85,14 +83,6 @@ public final class TextColumn {
 
     public int prefetchRow(int row) {
         return table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.prefetchRow(row, PREFETCH_WORD_COUNT);
-    }
-
-    public int prefetch() {
-        return overflow.prefetch();
-    }
-
-    public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, overflow);
     }
 
     public void transfer(Codec codec) {
