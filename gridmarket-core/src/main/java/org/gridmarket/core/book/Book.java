@@ -45,8 +45,8 @@ final class Book {
 
     /** The rows whose position or boundary has changed since then. */
     final BitSet changedRows = new BitSet();
-    /** The rows that have changed since the last tick, and hold or need more than their target. */
-    final BitSet recalledRows = new BitSet();
+    /** The rows for the next summary: those that hold or need more than their target, or have freed headroom and no queue. */
+    final BitSet urgentRows = new BitSet();
 
     final ScanTimer curveTimer;
     final ScanTimer queueTimer;
@@ -113,13 +113,13 @@ final class Book {
         changedRows.set(row);
         curveTimer.request(Urgency.ROUTINE);
         if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)) {
-            recalledRows.set(row);
+            urgentRows.set(row);
         }
     }
 
     void closeSlot() {
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
-        Bits.shiftDown(recalledRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
             changes.closeSlot();
         }
@@ -152,7 +152,7 @@ final class Book {
 
         offers.transfer(codec);
         codec.transferBits(changedRows);
-        codec.transferBits(recalledRows);
+        codec.transferBits(urgentRows);
         curveTimer.transfer(codec);
         queueTimer.transfer(codec);
         for (QueueChanges changes : queueChanges) {
@@ -175,7 +175,7 @@ final class Book {
                 positions,
                 maker,
                 changedRows,
-                recalledRows,
+                urgentRows,
                 curveTimer,
                 queueTimer,
                 queueChanges);

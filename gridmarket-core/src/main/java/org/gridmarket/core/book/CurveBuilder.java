@@ -21,6 +21,8 @@ final class CurveBuilder {
     private static final int ENERGY_PRICE = 0;
     private static final int OWN_LIMIT = 1;
 
+private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -48,11 +50,17 @@ final class CurveBuilder {
         reviewing = true;
     }
 
-    /**
-     * Reports the sales in {@code row} at once if the parent counts on that headroom, which would delay a derating. It does
-     * not read the queue, and takes the sales from the highest ranks of the last curve.
-     */
-    void publishRecalledSales(int row) {
+    /** Reports the position of {@code row} without reading the queue. */
+    void publishPosition(int row) {
+        publishRecalledSales(row);
+        if (!book.hasReportedQueue(row) && isOutdated(row)) {
+            demand.clear(Horizon.toSlot(row) + 1);
+            publishCurve(row);
+        }
+    }
+
+    /** The parent counts on recalled headroom, so unreported sales would delay a derating. They come from the highest ranks. */
+    private void publishRecalledSales(int row) {
         Link link = book.boundary.getLink();
         int floor = IntegerMath.saturate(book.positions.getFloor(row));
         if (floor <= Math.max(book.boundary.getTarget(row), link.getOutgoing(row, Summary.FLOOR))) {
@@ -123,8 +131,14 @@ final class CurveBuilder {
         return inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row);
     }
 
-    /** Returns whether headroom idles at the gate because the parent believes in a queue that does not take it. */
+    /** Returns whether headroom idles because the parent believes in released sales, or in a queue that does not take it. */
     boolean hasIdleHeadroom() {
+        for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
+            long releasedWatts = book.boundary.getLink().getOutgoing(row, Summary.FLOOR) - Math.max(0, book.positions.getFloor(row));
+            if (releasedWatts * 100 > Math.max(0, book.boundary.getTradingLimit(row)) * MAX_UNREPORTED_RELEASE_PERCENT) {
+                return true;
+            }
+        }
         for (int row = 0; row < horizon.getRowCount() && horizon.hasReachedGate(Horizon.toSlot(row)); row++) {
             if (book.boundary.getRentLevel(row) > 0 && overstatesQueue(row)) {
                 return true;

@@ -208,11 +208,11 @@ public final class Feeder implements Allocator {
 
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
-        for (int row = book.recalledRows.nextSetBit(0); row >= 0; row = book.recalledRows.nextSetBit(row + 1)) {
+        for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
-            curveBuilder.publishRecalledSales(row);
+            curveBuilder.publishPosition(row);
         }
-        book.recalledRows.clear();
+        book.urgentRows.clear();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());
             nextCurveMillis = clock.getRealMillis()
@@ -254,7 +254,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public long getIdleUntilMillis() {
-        boolean busy = curtailer.isActive() || releaser.isRetryDue() || !book.recalledRows.isEmpty();
+        boolean busy = curtailer.isActive() || releaser.isRetryDue() || !book.urgentRows.isEmpty();
         return busy ? 0 : closer.getNextExpiryMillis();
     }
 

@@ -186,9 +186,9 @@ final class Trader {
         book.offers.refresh(slot);
         book.markRowChanged(row);
         book.markRowChanged(oppositeRow);
-        if (watts < 0 && book.boundary.getRentLevel(row) > 0 && !book.hasReportedQueue(row)) {
-            // Only another feeder can use this scarce headroom.
-            book.curveTimer.request(Urgency.PROMPT);
+        if (watts < 0 && !book.hasReportedQueue(row)) {
+            // Only another feeder can use this headroom.
+            book.urgentRows.set(row);
         }
         if (watts < 0 && hasQueuedSibling(order)) {
             book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);

@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -71,6 +73,28 @@ class TickSchedulingTest {
 
         grid.runTicks(6);
         assertThat(countFeedersWithFlow(grid, 100_000)).isEqualTo(FEEDER_IDS.size());
+    }
+
+    /** An order of 3,000 Wh is filled, and one of 5,000 Wh is also in the queue. */
+    @ParameterizedTest
+    @ValueSource(longs = {3000, 5000})
+    void parentLearnsOfFreedHeadroomWithoutRoutineScans(long energyWh) {
+        TestGrid grid = describeFeeders(6000, 200).build();
+        grid.setChecksEnabled(false);
+        for (String deviceId : grid.listDeviceIds()) {
+            grid.place(deviceId, deviceId.endsWith("-0") ? buy(energyWh) : buy(1000).withSlots(3, 3).withLimitPrice(0));
+        }
+        grid.runTicks(50);
+        assertThat(getReportedWatts(grid)).isEqualTo(6000L * FEEDER_IDS.size());
+
+        FEEDER_IDS.forEach(feederId -> grid.cancel(feederId + "-0"));
+        grid.runTicks(4);
+
+        assertThat(getReportedWatts(grid)).isZero();
+    }
+
+    private static long getReportedWatts(TestGrid grid) {
+        return grid.getShard("gsp").getEngine().getQueries().findMarket("gsp").slots().get(1).importFlow().positionWatts();
     }
 
     /** The fixture compares each restored shard with the original, which keeps running. */
