@@ -204,6 +204,9 @@ public final class MarketShard {
                 writtenCount++;
             }
         }
+        if (snapshotQueue.isEmpty()) {
+            context.finishSnapshot();
+        }
         return snapshotQueue.isEmpty();
     }
 

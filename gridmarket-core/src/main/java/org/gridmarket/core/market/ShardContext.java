@@ -15,7 +15,7 @@ final class ShardContext {
     final Workspace workspace;
 
     private final ShardOutput output;
-    private final Codec writer = Codec.createWriter();
+    private Codec writer = Codec.createWriter();
     private Consumer<ByteBuffer> snapshotSink = chunk -> {};
 
     ShardContext(ShardOutput output) {
@@ -32,6 +32,11 @@ final class ShardContext {
         snapshotSink = sink;
         headerWriter.accept(writer);
         sink.accept(writer.drain());
+    }
+
+    /** Frees the writer's buffer, which has grown to the size of the largest market. */
+    void finishSnapshot() {
+        writer = Codec.createWriter();
     }
 
     void writeToSnapshot(Market market) {
