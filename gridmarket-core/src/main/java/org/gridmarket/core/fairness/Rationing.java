@@ -27,12 +27,6 @@ public final class Rationing {
     /** The rest of a window is never expected to deliver more than full power for this share of its length. */
     private static final int MAX_DUTY_PERCENT = 50;
 
-    /**
-     * The factor on the distance of a bronze home's shortfall from its feeder's bronze mean. Without it, bronze absorbs
-     * nearly all of a bad night, and the homes with large orders on that night fall behind.
-     */
-    private static final int BRONZE_DEVIATION_GAIN = 5;
-
     /** Inflation by a factor up to this one loses more than it gains. The demand cap allows a factor of about three. */
     private static final int WITHDRAWAL_PENALTY_FACTOR = 4;
 
@@ -48,9 +42,6 @@ public final class Rationing {
     /** The index in {@link #outlookPpm} of the import direction's {@link #computeColdDeferredPpm}. */
     private static final int COLD_DEFERRED = Summary.Header.GROUP_COUNT;
 
-    /** The index in {@link #outlookPpm} of the import direction's long-term bronze mean, which is 0 on a first day. */
-    private static final int BRONZE_MEAN = COLD_DEFERRED + 2;
-
     private final Boundary boundary;
     private final Rules rules;
     private final OrderTable orders;
@@ -58,8 +49,8 @@ public final class Rationing {
     private final ShortageMemory shortages;
     private final DemandCap demandCap;
 
-    /** The mean shortfall by group, then the cold start's share and the bronze mean by direction. */
-    private final int[] outlookPpm = new int[BRONZE_MEAN + 2];
+    /** The mean shortfall by group, then the cold start's share by direction. */
+    private final int[] outlookPpm = new int[COLD_DEFERRED + 2];
 
     public Rationing(
             Boundary boundary,
@@ -111,25 +102,9 @@ public final class Rationing {
         long demandWh = lackingWh + filledWh;
         long remainingWh = computeWindowWh(order, nowSecond);
         long pacedWh = IntegerMath.scale(demandWh, remainingWh, Math.max(1, computeWindowWh(order, 0)));
-        // Bronze expects its full pace, so silver goes first early in a window, when most cancels are still to come.
-        boolean isBronze = orders.getLevel(order) == ServiceLevel.BRONZE.ordinal();
-        long pacePpm = IntegerMath.PPM - (isBronze ? 0L : getLevelShortfallPpm(order));
+        long pacePpm = (long) IntegerMath.PPM - getLevelShortfallPpm(order);
         long expectedWh = Math.min(pacedWh * pacePpm / IntegerMath.PPM, remainingWh * MAX_DUTY_PERCENT / 100);
-        long shortfallPpm = computeShortfallPpm(order, lackingWh - expectedWh, demandWh);
-        int rank = toRank(orders.getLevel(order), shortfallPpm);
-        return isBronze ? amplifyBronzeRank(order, shortfallPpm, rank) : rank;
-    }
-
-    private int amplifyBronzeRank(int order, long shortfallPpm, int rank) {
-        long meanPpm = outlookPpm[BRONZE_MEAN + orders.getDirection(order).getIndex()];
-        if (meanPpm == 0) {
-            return rank;
-        }
-        long amplifiedPpm = IntegerMath.clamp(
-                meanPpm + BRONZE_DEVIATION_GAIN * (shortfallPpm - meanPpm), -IntegerMath.PPM, IntegerMath.PPM);
-        // In a sudden shortage every bronze home is far above the mean, and must still rank below an equal silver home.
-        long maxRank = rank * (1L + rules.get(Parameter.SILVER_WEIGHT)) / 2;
-        return (int) Math.min(toRank(ServiceLevel.BRONZE.ordinal(), amplifiedPpm), maxRank);
+        return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
     }
 
     /** Orders of one device and side with overlapping windows are ranked as one, so that splitting gains nothing. */
@@ -147,15 +122,33 @@ public final class Rationing {
     }
 
     private int toRank(int level, long shortfallPpm) {
-        long priority = shortfallPpm >= 0
-                ? BASE_PRIORITY_PPM + shortfallPpm * IntegerMath.PPM / (IntegerMath.PPM + MIN_SERVED_PPM - shortfallPpm)
-                : (long) BASE_PRIORITY_PPM * HALVING_SURPLUS_PPM / (HALVING_SURPLUS_PPM - shortfallPpm);
+        int priority = toPriority(shortfallPpm);
+        return switch (ServiceLevel.ALL.get(level)) {
+            case GOLD -> RankHistogram.PRIORITY_RANK + priority;
+            case SILVER -> rules.get(Parameter.SILVER_WEIGHT) * priority;
+            case BRONZE -> Math.max(priority, computeMinBronzeRank(shortfallPpm));
+        };
+    }
+
+    /**
+     * Returns the rank of the silver home of whose served share a bronze home has exactly its minimum. It depends on no
+     * feeder's mean, so the ranks of sibling feeders compare.
+     */
+    private int computeMinBronzeRank(long shortfallPpm) {
+        long minSharePermille = rules.get(Parameter.MIN_BRONZE_SHARE_PERMILLE);
+        long servedPpm = IntegerMath.PPM - shortfallPpm;
+        return servedPpm >= minSharePermille * IntegerMath.PERMILLE
+                ? 0
+                : rules.get(Parameter.SILVER_WEIGHT)
+                        * toPriority(IntegerMath.PPM - servedPpm * IntegerMath.PERMILLE / minSharePermille);
+    }
+
+    private static int toPriority(long shortfallPpm) {
         return (int)
-                switch (ServiceLevel.ALL.get(level)) {
-                    case GOLD -> RankHistogram.PRIORITY_RANK + priority;
-                    case SILVER -> rules.get(Parameter.SILVER_WEIGHT) * priority;
-                    case BRONZE -> priority;
-                };
+                (shortfallPpm >= 0
+                        ? BASE_PRIORITY_PPM
+                                + shortfallPpm * IntegerMath.PPM / (IntegerMath.PPM + MIN_SERVED_PPM - shortfallPpm)
+                        : (long) BASE_PRIORITY_PPM * HALVING_SURPLUS_PPM / (HALVING_SURPLUS_PPM - shortfallPpm));
     }
 
     /** Returns the shortfall of the order's home from its finished orders. */
@@ -169,7 +162,8 @@ public final class Rationing {
         long priorUnservedWh = (long) PRIOR_WH * getLevelShortfallPpm(order) / IntegerMath.PPM;
         long unservedWh = history.getUnservedWh(home, direction) + priorUnservedWh + addedUnservedWh;
         long demandWh = addedDemandWh + PRIOR_WH + history.getDemandWh(home, direction);
-        return Math.max(-IntegerMath.PPM, IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh));
+        return IntegerMath.clamp(
+                IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh), -IntegerMath.PPM, IntegerMath.PPM);
     }
 
     /** Returns whether the order's level has a shortfall, and the order or one that is ranked with it has filled energy. */
@@ -250,10 +244,6 @@ public final class Rationing {
         }
         for (Direction direction : Direction.BOTH) {
             outlookPpm[COLD_DEFERRED + direction.getIndex()] = computeColdDeferredPpm(direction);
-            outlookPpm[BRONZE_MEAN + direction.getIndex()] = shortages.isCold()
-                    ? 0
-                    : history.computeLongTermShortfallPpm(
-                            Summary.Header.toGroup(direction, ServiceLevel.BRONZE.ordinal()));
         }
     }
 

@@ -18,34 +18,12 @@ public final class ShortfallHistory {
     private static final int UNSERVED_WH = 2;
     private static final int COLUMN_COUNT = 4;
 
-    /** The recent totals predict tonight's shortage, so they forget faster than a home's history. */
-    private static final int RECENT_RETENTION_PERMILLE = 750;
+    /** The totals by group predict tonight's shortage, so they forget faster than a home's history. */
+    private static final int GROUP_RETENTION_PERMILLE = 750;
 
     private final Table homes = new Table(0, COLUMN_COUNT);
-    private final GroupTotals recentTotals = new GroupTotals();
-
-    /** These decay like the homes' histories, so that a home can be compared with its level. */
-    private final GroupTotals longTermTotals = new GroupTotals();
-
-    private static final class GroupTotals {
-        private long[] demandWh = new long[Summary.Header.GROUP_COUNT];
-        private long[] unservedWh = new long[Summary.Header.GROUP_COUNT];
-
-        void addOrder(int group, long orderServedWh, long orderUnservedWh) {
-            demandWh[group] += orderServedWh + orderUnservedWh;
-            unservedWh[group] += orderUnservedWh;
-        }
-
-        void decayTotals(long keptPermille) {
-            Arrays.setAll(demandWh, group -> demandWh[group] * keptPermille / IntegerMath.PERMILLE);
-            Arrays.setAll(unservedWh, group -> unservedWh[group] * keptPermille / IntegerMath.PERMILLE);
-        }
-
-        void transfer(Codec codec) {
-            demandWh = codec.transfer(demandWh);
-            unservedWh = codec.transfer(unservedWh);
-        }
-    }
+    private long[] groupDemandWh = new long[Summary.Header.GROUP_COUNT];
+    private long[] groupUnservedWh = new long[Summary.Header.GROUP_COUNT];
 
     public void addHome() {
         homes.appendRow();
@@ -59,12 +37,6 @@ public final class ShortfallHistory {
         return homes.get(home, UNSERVED_WH + direction.getIndex());
     }
 
-    /** Returns the mean shortfall of {@code group} on this feeder, over the same period as a home's history. */
-    int computeLongTermShortfallPpm(int group) {
-        return (int) IntegerMath.scale(
-                longTermTotals.unservedWh[group], IntegerMath.PPM, Math.max(1, longTermTotals.demandWh[group]));
-    }
-
     /** Records a finished order. */
     public void record(int home, Direction direction, int level, long servedWh, long unservedWh) {
         long homeDemandWh = getDemandWh(home, direction) + servedWh + unservedWh;
@@ -74,8 +46,8 @@ public final class ShortfallHistory {
         homes.set(home, DEMAND_WH + direction.getIndex(), (int) (homeDemandWh >> shift));
         homes.set(home, UNSERVED_WH + direction.getIndex(), (int) (homeUnservedWh >> shift));
         int group = Summary.Header.toGroup(direction, level);
-        recentTotals.addOrder(group, servedWh, unservedWh);
-        longTermTotals.addOrder(group, servedWh, unservedWh);
+        groupDemandWh[group] += servedWh + unservedWh;
+        groupUnservedWh[group] += unservedWh;
     }
 
     /** Takes {@code penaltyWh} off the home's unserved energy, which may become negative. */
@@ -94,15 +66,16 @@ public final class ShortfallHistory {
                 homes.set(home, column, (int) (homes.get(home, column) * keptPermille / IntegerMath.PERMILLE));
             }
         }
-        recentTotals.decayTotals(RECENT_RETENTION_PERMILLE);
-        longTermTotals.decayTotals(keptPermille);
+        for (long[] totalsWh : List.of(groupDemandWh, groupUnservedWh)) {
+            Arrays.setAll(totalsWh, group -> totalsWh[group] * GROUP_RETENTION_PERMILLE / IntegerMath.PERMILLE);
+        }
     }
 
     /** Writes the totals to the summary for the parent. */
     public void report(Link link) {
         for (int group = 0; group < Summary.Header.GROUP_COUNT; group++) {
-            link.setOutgoingHeader(Summary.Header.DEMAND_WH + group, recentTotals.demandWh[group]);
-            link.setOutgoingHeader(Summary.Header.UNSERVED_WH + group, recentTotals.unservedWh[group]);
+            link.setOutgoingHeader(Summary.Header.DEMAND_WH + group, groupDemandWh[group]);
+            link.setOutgoingHeader(Summary.Header.UNSERVED_WH + group, groupUnservedWh[group]);
         }
     }
 
@@ -116,8 +89,8 @@ public final class ShortfallHistory {
 
     public void transfer(Codec codec) {
         homes.transfer(codec);
-        recentTotals.transfer(codec);
-        longTermTotals.transfer(codec);
+        groupDemandWh = codec.transfer(groupDemandWh);
+        groupUnservedWh = codec.transfer(groupUnservedWh);
     }
 
     public void collectHotObjects(List<Object> objects) {

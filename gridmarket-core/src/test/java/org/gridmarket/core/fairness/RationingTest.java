@@ -33,6 +33,7 @@ class RationingTest {
     private static TestGrid createFullFeeder() {
         TestGrid grid = GridBuilder.describeFeeder(100_000)
                 .set(Parameter.SILVER_WEIGHT, 4)
+                .set(Parameter.MIN_BRONZE_SHARE_PERMILLE, 0)
                 .build();
         grid.place("a", buy(45_000).withPower(100_000).withSlots(0, 0));
         grid.advanceTo(toSlotMillis(1));
@@ -140,41 +141,41 @@ class RationingTest {
                 .isEqualTo(expectedPenalty);
     }
 
-    /** Returns a feeder one day after home "b" got 3 kWh of 3 and home "c" none of {@code unservedWh}. */
-    private static TestGrid runUnevenDay(ServiceLevel level, long unservedWh) {
-        TestGrid grid = GridBuilder.describeFeeder(6000).setSuppliedHours(30).build();
-        grid.place("b", buy(3000).withLevel(level));
-        grid.place("c", buy(unservedWh).withLevel(level));
-        for (int slot = 1; slot <= 50; slot++) {
+    /** The order can get nothing, so its home heads for a shortfall of 5%, 50% or 98%. */
+    @ParameterizedTest
+    @CsvSource({"100", "2000", "100000"})
+    void bronzeRanksBelowEqualSilverInAnyShortage(long energyWh) {
+        TestGrid grid = GridBuilder.describeFeeder(0).useDefaultPolicy().build();
+        TestOrder order = buy(energyWh).withPower(100_000).withSlots(0, 1);
+        grid.place("a", order);
+        grid.place("b", order.withLevel(ServiceLevel.BRONZE));
+
+        grid.advanceTo(toSlotMillis(2) - 10_000);
+
+        assertThat(grid.explainOrder("b").rank())
+                .isLessThan(grid.explainOrder("a").rank());
+    }
+
+    /** The limit covers 30% of the two homes' demand. Without a minimum, the odds of their shortfalls differ by the weight. */
+    @ParameterizedTest
+    @CsvSource({"0, 0.60", "800, 0.80"})
+    void bronzeGetsItsMinimumOfTheSilverShareOnASiblingFeeder(long minSharePermille, double expectedRatio) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 6000, 100_000)
+                .set(Parameter.SILVER_WEIGHT, 2)
+                .set(Parameter.MIN_BRONZE_SHARE_PERMILLE, minSharePermille)
+                .set(Parameter.ADVANCE_SHARE_GAIN, 1000)
+                .set(Parameter.MIN_ADVANCE_PERMILLE, 0)
+                .setSuppliedHours(30)
+                .build();
+        for (int slot = 1; slot <= 45; slot++) {
+            TestOrder order = buy(5000).withPower(10_000).withSlots(slot, slot);
+            grid.submit("a", Action.PLACE, "order-" + slot, order, Command.NO_QUOTE);
+            grid.submit("c", Action.PLACE, "order-" + slot, order.withLevel(ServiceLevel.BRONZE), Command.NO_QUOTE);
             grid.advanceTo(toSlotMillis(slot));
         }
-        return grid;
-    }
 
-    private static double computeRankRatioAfterADay(ServiceLevel level) {
-        TestGrid grid = runUnevenDay(level, 3000);
-        TestOrder probe = buy(1).withLevel(level).withSlots(52, 52);
-        return placeAndExplain(grid, "c", probe).rank()
-                / (double) placeAndExplain(grid, "b", probe).rank();
-    }
-
-    @Test
-    void bronzeRanksBelowEqualSilverInASuddenShortage() {
-        TestGrid grid = runUnevenDay(ServiceLevel.BRONZE, 30);
-        grid.setLimits("feeder", 0, 0);
-        grid.runPriceRounds();
-        TestOrder order = buy(5000).withSlots(52, 52);
-        int silverRank = placeAndExplain(grid, "a", order).rank();
-
-        grid.amend("a", order.withLevel(ServiceLevel.BRONZE));
-
-        assertThat(grid.explainOrder("a").rank()).isStrictlyBetween(silverRank / 2, silverRank);
-    }
-
-    @Test
-    void bronzeRanksSpreadMoreThanSilverRanksOfTheSameShortfalls() {
-        assertThat(computeRankRatioAfterADay(ServiceLevel.BRONZE))
-                .isGreaterThan(3 * computeRankRatioAfterADay(ServiceLevel.SILVER));
+        assertThat(ScarceFeeder.sumEnergyWh(grid, "c") / (double) ScarceFeeder.sumEnergyWh(grid, "a"))
+                .isCloseTo(expectedRatio, within(0.08));
     }
 
     @Test

@@ -142,6 +142,10 @@ final class ScarceFeeder {
     }
 
     long sumEnergyWh(String deviceId) {
+        return sumEnergyWh(grid, deviceId);
+    }
+
+    static long sumEnergyWh(TestGrid grid, String deviceId) {
         return grid.listEvents(deviceId).stream()
                 .mapToLong(RecordedEvent::sumEnergyWh)
                 .sum();
