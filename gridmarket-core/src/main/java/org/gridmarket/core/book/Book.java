@@ -4,10 +4,12 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.fairness.CancelExemptions;
 import org.gridmarket.core.fairness.DemandCap;
 import org.gridmarket.core.fairness.Rationing;
 import org.gridmarket.core.fairness.ShortageMemory;
 import org.gridmarket.core.fairness.ShortfallHistory;
+import org.gridmarket.core.fairness.Withdrawals;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
@@ -35,6 +37,8 @@ final class Book {
     final ShortageMemory shortages;
     final DemandCap demandCap;
     final Rationing rationing;
+    final Withdrawals withdrawals;
+    final CancelExemptions cancelExemptions;
     final Positions positions;
     final Ledger ledger;
     final MarketMaker maker;
@@ -62,6 +66,8 @@ final class Book {
         shortages = new ShortageMemory(horizon);
         demandCap = new DemandCap(horizon.getRules(), orders);
         rationing = new Rationing(boundary, orders, history, shortages, demandCap);
+        withdrawals = new Withdrawals(horizon, orders, history, demandCap);
+        cancelExemptions = new CancelExemptions(devices, orders, rationing);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
@@ -145,6 +151,7 @@ final class Book {
         orders.transfer(codec);
         unsettledIds.transfer(codec);
         history.transfer(codec);
+        cancelExemptions.transfer(codec);
         shortages.transfer(codec);
         demandCap.transfer(codec);
         rationing.transfer(codec);

@@ -105,9 +105,9 @@ final class CommandHandler {
     private void accept(int order, Command command) {
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
-        boolean tracksClaim = command.action() != Action.PLACE && book.rationing.hasRationedEnergy(order);
+        boolean tracksClaim = command.action() != Action.PLACE && book.rationing.getLevelShortfallPpm(order) > 0;
         int cost = tracksClaim ? book.offers.getCost(Horizon.toRow(0, orders.getDirection(order))) : 0;
-        long oldClaimedWh = tracksClaim ? book.rationing.computeClaimedWh(order, cost) : 0;
+        long oldClaimedWh = tracksClaim ? book.withdrawals.beginCommand(order, cost) : 0;
         OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
@@ -117,7 +117,7 @@ final class CommandHandler {
         }
         releaser.releaseExcess(order);
         if (tracksClaim) {
-            book.rationing.recordWithdrawal(order, oldClaimedWh - book.rationing.computeClaimedWh(order, cost), cost);
+            book.withdrawals.finishCommand(order, cost, oldClaimedWh);
         }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, Urgency.PROMPT);

@@ -171,6 +171,7 @@ public final class Feeder implements Allocator {
         if (hasClosedSlot) {
             hasClosedSlot = false;
             book.demandCap.updateCaps();
+            book.cancelExemptions.removeFinal(horizon.getStartSecond(0));
             book.unsettledIds.removeSettled(horizon.getStartSecond(0));
         }
     }

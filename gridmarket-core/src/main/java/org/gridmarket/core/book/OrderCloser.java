@@ -128,7 +128,7 @@ final class OrderCloser {
                 orders.getHome(order),
                 orders.getDirection(order),
                 orders.getLevel(order),
-                orders.getFilledWh(order),
+                book.cancelExemptions.finishOrder(order, horizon.getTradingSecond()),
                 unservedWh);
         book.demandCap.recordDemand(
                 orders.getHome(order), orders.getDirection(order), orders.getFilledWh(order) + unservedWh);

@@ -1,7 +1,6 @@
 package org.gridmarket.core.fairness;
 
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Signal;
@@ -26,15 +25,6 @@ public final class Rationing {
 
     /** The rest of a window is never expected to deliver more than full power for this share of its length. */
     private static final int MAX_DUTY_PERCENT = 50;
-
-    /** Inflation by a factor up to this one loses more than it gains. The demand cap allows a factor of about three. */
-    private static final int WITHDRAWAL_PENALTY_FACTOR = 4;
-
-    /** An order claims up to this multiple of what it can still take, so that a cancel near the deadline counts too. */
-    private static final int CLAIMED_WINDOW_MULTIPLE = 4;
-
-    /** The weight of a withdrawal at the deadline. Slight inflation leaves little unearned energy, but is withdrawn late. */
-    private static final int LATE_WITHDRAWAL_WEIGHT = 3;
 
     /** Keeps the odds of a home that has had nothing finite, at 50. */
     private static final int MIN_SERVED_PPM = 20_000;
@@ -86,39 +76,22 @@ public final class Rationing {
         }
         long energyWh = 0;
         long filledWh = 0;
-        long feasibleWh = computeWindowWh(order, orders.getWaitingSince(order));
-        for (int part = orders.getFirstOfHome(orders.getHome(order));
-                part != OrderTable.NONE;
-                part = orders.getNextOfHome(part)) {
-            if (part == order || isSameDemand(order, part)) {
-                // An order that cannot fill at this order's price adds no unmet demand.
-                boolean canFill = !orders.isCancelled(part) && orders.getMaxCost(part) >= orders.getMaxCost(order);
-                energyWh += canFill ? orders.getEnergyWh(part) : orders.getFilledWh(part);
-                filledWh += orders.getFilledWh(part);
-                feasibleWh += orders.getDeniedWh(part);
-            }
+        long feasibleWh = orders.computeWindowWh(order, orders.getWaitingSince(order));
+        for (int part = order; part != OrderTable.NONE; part = orders.findNextPart(order, part)) {
+            // An order that cannot fill at this order's price adds no unmet demand.
+            energyWh += orders.acceptsCost(part, orders.getMaxCost(order))
+                    ? orders.getEnergyWh(part)
+                    : orders.getFilledWh(part);
+            filledWh += orders.getFilledWh(part);
+            feasibleWh += orders.getDeniedWh(part);
         }
         long lackingWh = Math.min(demandCap.computeCountedWh(order, energyWh) - filledWh, feasibleWh);
         long demandWh = lackingWh + filledWh;
-        long remainingWh = computeWindowWh(order, nowSecond);
-        long pacedWh = IntegerMath.scale(demandWh, remainingWh, Math.max(1, computeWindowWh(order, 0)));
+        long remainingWh = orders.computeWindowWh(order, nowSecond);
+        long pacedWh = IntegerMath.scale(demandWh, remainingWh, Math.max(1, orders.computeWindowWh(order, 0)));
         long pacePpm = (long) IntegerMath.PPM - getLevelShortfallPpm(order);
         long expectedWh = Math.min(pacedWh * pacePpm / IntegerMath.PPM, remainingWh * MAX_DUTY_PERCENT / 100);
         return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
-    }
-
-    /** Orders of one device and side with overlapping windows are ranked as one, so that splitting gains nothing. */
-    private boolean isSameDemand(int order, int other) {
-        return orders.getDevice(other) == orders.getDevice(order)
-                && orders.getDirection(other) == orders.getDirection(order)
-                && orders.getEarliestStart(other) < orders.getDeadline(order)
-                && orders.getEarliestStart(order) < orders.getDeadline(other);
-    }
-
-    /** Returns the energy that the order could take at full power from {@code fromSecond} on. */
-    private long computeWindowWh(int order, long fromSecond) {
-        long seconds = orders.getDeadline(order) - Math.max(fromSecond, orders.getEarliestStart(order));
-        return Units.computeEnergyWh(orders.getUsableWatts(order), Math.max(0, seconds));
     }
 
     private int toRank(int level, long shortfallPpm) {
@@ -164,66 +137,6 @@ public final class Rationing {
         long demandWh = addedDemandWh + PRIOR_WH + history.getDemandWh(home, direction);
         return IntegerMath.clamp(
                 IntegerMath.scale(unservedWh, IntegerMath.PPM, demandWh), -IntegerMath.PPM, IntegerMath.PPM);
-    }
-
-    /** Returns whether the order's level has a shortfall, and the order or one that is ranked with it has filled energy. */
-    public boolean hasRationedEnergy(int order) {
-        if (getLevelShortfallPpm(order) == 0) {
-            return false;
-        }
-        for (int part = orders.getFirstOfHome(orders.getHome(order));
-                part != OrderTable.NONE;
-                part = orders.getNextOfHome(part)) {
-            if (orders.getFilledWh(part) > 0 && (part == order || isSameDemand(order, part))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns the order's energy, less the part that a cancel, its window, its power or a limit price below {@code cost} rules out. */
-    public long computeClaimedWh(int order, int cost) {
-        boolean canFill = !orders.isCancelled(order) && orders.getMaxCost(order) >= cost;
-        long windowWh = canFill ? computeWindowWh(order, boundary.getHorizon().getTradingSecond()) : 0;
-        return orders.getFilledWh(order) + Math.min(orders.getUnfilledWh(order), CLAIMED_WINDOW_MULTIPLE * windowWh);
-    }
-
-    /**
-     * Records that a command has taken {@code withdrawnWh} off the order's {@linkplain #computeClaimedWh claim}, or added to it if negative.
-     *
-     * <p>Rationing serves shares of claims, so the withdrawn share of the filled energy is unearned. Occasional cancels fit
-     * in the home's bucket. A home that routinely inflates and withdraws overflows it, and loses shortfall.
-     */
-    public void recordWithdrawal(int order, long withdrawnWh, int cost) {
-        if (withdrawnWh == 0) {
-            return;
-        }
-        int home = orders.getHome(order);
-        long filledWh = 0;
-        long claimedWh = 0;
-        for (int part = orders.getFirstOfHome(home); part != OrderTable.NONE; part = orders.getNextOfHome(part)) {
-            if (part == order || isSameDemand(order, part)) {
-                filledWh += orders.getFilledWh(part);
-                claimedWh += computeClaimedWh(part, cost);
-            }
-        }
-        if (filledWh == 0) {
-            return;
-        }
-        // As a difference of one function of the claim, this sums to zero over amendments that restore the claim.
-        long unearnedWh = IntegerMath.scale(filledWh, filledWh, claimedWh)
-                - IntegerMath.scale(filledWh, filledWh, Math.max(filledWh, claimedWh + withdrawnWh));
-        long windowSeconds = Math.max(1, orders.getDeadline(order) - orders.getEarliestStart(order));
-        long elapsedSeconds =
-                Math.min(windowSeconds, boundary.getHorizon().getTradingSecond() - orders.getEarliestStart(order));
-        long weightedSeconds = LATE_WITHDRAWAL_WEIGHT * elapsedSeconds;
-        long weightedWh = weightedSeconds <= windowSeconds
-                ? unearnedWh
-                : IntegerMath.scale(unearnedWh, weightedSeconds, windowSeconds);
-        long overflowWh = demandCap.addUnearnedWh(home, weightedWh);
-        if (overflowWh > 0) {
-            history.applyPenalty(home, orders.getDirection(order), WITHDRAWAL_PENALTY_FACTOR * overflowWh);
-        }
     }
 
     /** Returns the mean shortfall of the order's level behind the binding node. */
@@ -284,7 +197,7 @@ public final class Rationing {
         }
         deferredPpm = Math.min(deferredPpm, IntegerMath.PPM - computeMinAdvancePpm(level, meanPpm));
         // The share is taken of the feasible, capped energy, or a larger request would book more.
-        long feasibleWh = Math.min(demandCap.computeCountedWh(order), computeWindowWh(order, 0));
+        long feasibleWh = Math.min(demandCap.computeCountedWh(order), orders.computeWindowWh(order, 0));
         return feasibleWh - feasibleWh * deferredPpm / IntegerMath.PPM;
     }
 

@@ -2,6 +2,7 @@ package org.gridmarket.core.order;
 
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.ArrayColumn;
 import org.gridmarket.core.state.Codec;
@@ -43,6 +44,8 @@ public final class OrderTable {
     private static final int CANCELLED = 32;
     private static final int RELEASE_PENDING = 64;
     private static final int DEFERRED = 128;
+    private static final int ELAPSED_PERCENT_SHIFT = 8;
+    private static final int ELAPSED_PERCENT_MASK = 127;
 
     /** The flags' upper bits hold the schedule's length, so that a prefetch need not wait for it. */
     private static final int SCHEDULE_LENGTH_SHIFT = 16;
@@ -152,6 +155,27 @@ public final class OrderTable {
 
     public int getNextOfHome(int order) {
         return orders.get(order, NEXT);
+    }
+
+    /**
+     * Iterates over the <i>parts</i> of an order's demand: {@code order} itself, then the orders of the same device and side whose
+     * windows overlap its own. Rationing treats them as one, so that splitting gains nothing.
+     *
+     * @return the part after {@code part}, or {@link #NONE}
+     */
+    public int findNextPart(int order, int part) {
+        int next = part == order ? getFirstOfHome(getHome(order)) : getNextOfHome(part);
+        while (next != NONE && (next == order || !isSameDemand(order, next))) {
+            next = getNextOfHome(next);
+        }
+        return next;
+    }
+
+    private boolean isSameDemand(int order, int other) {
+        return getDevice(other) == getDevice(order)
+                && getDirection(other) == getDirection(order)
+                && getEarliestStart(other) < getDeadline(order)
+                && getEarliestStart(order) < getDeadline(other);
     }
 
     /**
@@ -287,6 +311,28 @@ public final class OrderTable {
     /** Returns the limit price of a buy, the negated limit price of a sell, or {@link Integer#MAX_VALUE}. */
     public int getMaxCost(int order) {
         return orders.get(order, MAX_COST);
+    }
+
+    /** Returns whether the order is not cancelled, and its limit price allows {@code cost}. */
+    public boolean acceptsCost(int order, int cost) {
+        return !isCancelled(order) && getMaxCost(order) >= cost;
+    }
+
+    /** Returns the energy that the order could take at full power from {@code fromSecond} on. */
+    public long computeWindowWh(int order, long fromSecond) {
+        long seconds = getDeadline(order) - Math.max(fromSecond, getEarliestStart(order));
+        return Units.computeEnergyWh(getUsableWatts(order), Math.max(0, seconds));
+    }
+
+    /** Returns the highest share of the window that {@link #updateElapsedPercent} has seen elapsed. A later deadline does not lower it. */
+    public int getElapsedPercent(int order) {
+        return (orders.get(order, FLAGS) >> ELAPSED_PERCENT_SHIFT) & ELAPSED_PERCENT_MASK;
+    }
+
+    public void updateElapsedPercent(int order, long nowSecond) {
+        long windowSeconds = Math.max(1, getDeadline(order) - getEarliestStart(order));
+        long percent = Math.min(100, (nowSecond - getEarliestStart(order)) * 100 / windowSeconds);
+        orders.add(order, FLAGS, (int) Math.max(0, percent - getElapsedPercent(order)) << ELAPSED_PERCENT_SHIFT);
     }
 
     public boolean hasLimitPrice(int order) {

@@ -15,6 +15,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
@@ -119,6 +120,35 @@ class RationingTest {
         grid.cancel("b");
 
         assertThat(placeAndExplain(grid, "b", PROBE).homeShortfallPpm()).isZero();
+    }
+
+    /**
+     * The level is served 90%. An order gets 1 kWh in the first slot of its window, and is then cancelled. If that energy is recorded, it
+     * lowers the home's shortfall below the level's.
+     */
+    @ParameterizedTest
+    @CsvSource({"5000, 4, false, true", "5000, 2, false, false", "1050, 4, false, false", "5000, 4, true, false"})
+    void onlyAnEarlyCancelBelowTheLevelShareWithNoReplacementIsExempt(
+            long energyWh, int slotCount, boolean isReplaced, boolean expectedExempt) {
+        TestGrid grid = expireUnserved(buy(5000));
+        grid.setLimits("feeder", 2000, 0);
+        grid.setPrice("feeder", 2, ENERGY_PRICE - 1);
+        grid.runPriceRounds();
+        grid.place("c", buy(energyWh).withSlots(2, 1 + slotCount));
+        grid.advanceTo(toSlotMillis(3));
+        grid.cancel("c");
+        grid.getShards().forEach(TestShard::restart);
+        if (isReplaced) {
+            TestOrder replacement = buy(1000).withSlots(3, 8).withLimitPrice(0);
+            grid.submit("c", Action.PLACE, "replacement", replacement, Command.NO_QUOTE);
+        }
+        grid.advanceTo(toSlotMillis(7));
+        grid.advanceTo(toSlotMillis(10));
+
+        Explanation explanation = placeAndExplain(grid, "c", PROBE.withSlots(11, 11));
+
+        assertThat(explanation.homeShortfallPpm() > explanation.levelShortfallPpm() * 0.9)
+                .isEqualTo(expectedExempt);
     }
 
     /** Each order gets 1 kWh of 20 before it is cancelled. The device's typical day is 5 kWh. */

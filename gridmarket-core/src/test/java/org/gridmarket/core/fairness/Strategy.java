@@ -19,6 +19,8 @@ enum Strategy {
     SPLIT_WINDOW,
     AMEND_EVERY_SLOT,
     REPLACE_EVERY_SLOT,
+    REPLACE_EARLY,
+    CANCEL_WHEN_FILLED,
     BOOK_THEN_CANCEL,
     BUY_AND_SELL,
     SELL_THEN_CANCEL,
@@ -27,6 +29,7 @@ enum Strategy {
     INFLATE_BEYOND_FEASIBLE,
     INFLATE_THEN_CANCEL,
     INFLATE_BY_HALF_THEN_CANCEL,
+    INFLATE_THEN_EXTEND_AND_CANCEL,
     INFLATE_THEN_REDUCE,
     INFLATE_THEN_REDUCE_ON_DELIVERY,
     INFLATE_THEN_END_WINDOW,
@@ -58,6 +61,8 @@ enum Strategy {
             case SPLIT_WINDOW -> splitOrder(feeder, order, (order.endMillis() - order.startMillis()) / PART_COUNT);
             case AMEND_EVERY_SLOT -> amendEverySlot(feeder, order);
             case REPLACE_EVERY_SLOT -> replaceEverySlot(feeder, order);
+            case REPLACE_EARLY -> replaceEarly(feeder, order);
+            case CANCEL_WHEN_FILLED -> extendThenCancel(feeder, order);
             case BOOK_THEN_CANCEL -> bookThenCancel(feeder, order);
             case BUY_AND_SELL -> buyAndSell(feeder, order, false);
             case SELL_THEN_CANCEL -> buyAndSell(feeder, order, true);
@@ -66,6 +71,7 @@ enum Strategy {
             case INFLATE_BEYOND_FEASIBLE -> feeder.runNight(order.withEnergy(10 * FEASIBLE_WH));
             case INFLATE_THEN_CANCEL -> inflateThenCancel(feeder, order.withEnergy(FEASIBLE_WH));
             case INFLATE_BY_HALF_THEN_CANCEL -> inflateThenCancel(feeder, order.withEnergy(DEMAND_WH * 3 / 2));
+            case INFLATE_THEN_EXTEND_AND_CANCEL -> extendThenCancel(feeder, order.withEnergy(DEMAND_WH * 3 / 2));
             case INFLATE_THEN_REDUCE_ON_DELIVERY -> inflateThenAmend(feeder, inflated -> order);
             case INFLATE_THEN_END_WINDOW ->
                 inflateThenAmend(
@@ -119,6 +125,25 @@ enum Strategy {
             if (remainingWh > 0) {
                 submitCommand(feeder, Action.PLACE, "order-" + index, order.withEnergy(remainingWh));
             }
+        });
+    }
+
+    /** Cancels in the first third of the window, which would exempt the delivered energy from the history, and orders the rest. */
+    private static void replaceEarly(ScarceFeeder feeder, TestOrder order) {
+        feeder.runNight(order, index -> {
+            if (index == WINDOW_SLOT_COUNT / 3) {
+                feeder.getGrid().cancel(SUBJECT_ID);
+                submitCommand(feeder, Action.PLACE, "rest", order.withEnergy(DEMAND_WH - feeder.sumDeliveredWh()));
+            }
+        });
+    }
+
+    /** Extends the deadline just before the cancel, so that the cancel lies early in the stated window. */
+    private static void extendThenCancel(ScarceFeeder feeder, TestOrder order) {
+        long deadlineMillis = order.endMillis() + 3 * (order.endMillis() - order.startMillis());
+        withdrawOnDelivery(feeder, order, () -> {
+            feeder.getGrid().amend(SUBJECT_ID, order.withWindow(order.startMillis(), deadlineMillis));
+            feeder.getGrid().cancel(SUBJECT_ID);
         });
     }
 
