@@ -63,7 +63,7 @@ final class Book {
         horizon = boundary.getHorizon();
         curveTimer = new ScanTimer(horizon.getClock(), workspace.curveBudget);
         queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
-        shortages = new ShortageMemory(horizon);
+        shortages = new ShortageMemory(horizon, devices);
         demandCap = new DemandCap(horizon.getRules(), orders);
         rationing = new Rationing(boundary, orders, history, shortages, demandCap);
         withdrawals = new Withdrawals(horizon, orders, history, demandCap);

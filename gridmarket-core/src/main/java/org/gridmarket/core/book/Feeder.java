@@ -187,6 +187,7 @@ public final class Feeder implements Allocator {
         closer.accrueDenialsOfSlot();
         closer.expireOrders(endSecond);
         for (Direction direction : Direction.BOTH) {
+            book.shortages.updateContention(Horizon.toRow(0, direction));
             if (book.boundary.isOpen(Horizon.toRow(1, direction))) {
                 book.shortages.recordOccurrence(Horizon.toRow(1, direction));
             }

@@ -58,7 +58,7 @@ final class SlotPreferences {
         if (!book.offers.isLimitedByAdvanceShare(row)) {
             return 0;
         }
-        int scarcityPercent = book.shortages.getScarcityPercent(firstDayRow + row);
+        int scarcityPercent = book.shortages.computeContendedScarcityPercent(firstDayRow + row);
         if (scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY) {
             scarcityPercent = Horizon.toSlot(row) < coldEndSlot ? 100 : 0;
         }

@@ -59,6 +59,28 @@ class SlotPreferencesTest {
         assertThat(decision.sumAmounts()).isEqualTo(1000L * (ENERGY_PRICE + expectedSlotOffset * extraPrice));
     }
 
+    /** Two orders waited in the first slot and one in the second, so the expected rents differ by about a half. */
+    @ParameterizedTest
+    @CsvSource({"2000, 1", "3000, 0"})
+    void orderPrefersTheShortSlotInWhichFewerOrdersWaited(int extraPrice, int expectedSlotOffset) {
+        TestGrid grid = GridBuilder.describeFeeder(0)
+                .set(Parameter.EXPECTED_RENT, EXPECTED_RENT)
+                .setSuppliedHours(30)
+                .build();
+        grid.place("a", buy(1000).withSlots(SHORT_SLOT, SHORT_SLOT));
+        grid.place("b", buy(1000).withSlots(SHORT_SLOT, SHORT_SLOT + 1));
+        grid.advanceTo(toSlotMillis(SHORT_SLOT + 2));
+        grid.advanceTo(toSlotMillis(NEXT_SHORT_SLOT - 2));
+        grid.setLimits("feeder", LIMIT_WATTS, 0);
+        grid.setPrice("feeder", NEXT_SHORT_SLOT + 1, ENERGY_PRICE + extraPrice);
+        grid.runPriceRounds();
+
+        grid.place("c", buy(1000).withSlots(NEXT_SHORT_SLOT, NEXT_SHORT_SLOT + 1));
+
+        assertThat(sumFilledWh(grid, "c", toSlotMillis(NEXT_SHORT_SLOT + expectedSlotOffset)))
+                .isEqualTo(1000);
+    }
+
     @ParameterizedTest
     @CsvSource({"10, SILVER, 1000, false", "20, SILVER, 1000, true", "20, GOLD, 1000, true", "20, GOLD, 7000, false"})
     void orderYieldsASlotOfWhichItCoversLessThanTheDeniedOrder(
