@@ -21,7 +21,7 @@ final class CurveBuilder {
     private static final int ENERGY_PRICE = 0;
     private static final int OWN_LIMIT = 1;
 
-private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
+    private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
 
     private final Book book;
     private final OrderTable orders;
@@ -134,8 +134,10 @@ private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
     /** Returns whether headroom idles because the parent believes in released sales, or in a queue that does not take it. */
     boolean hasIdleHeadroom() {
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
-            long releasedWatts = book.boundary.getLink().getOutgoing(row, Summary.FLOOR) - Math.max(0, book.positions.getFloor(row));
-            if (releasedWatts * 100 > Math.max(0, book.boundary.getTradingLimit(row)) * MAX_UNREPORTED_RELEASE_PERCENT) {
+            long releasedWatts =
+                    book.boundary.getLink().getOutgoing(row, Summary.FLOOR) - Math.max(0, book.positions.getFloor(row));
+            if (releasedWatts * 100
+                    > Math.max(0, book.boundary.getTradingLimit(row)) * MAX_UNREPORTED_RELEASE_PERCENT) {
                 return true;
             }
         }

@@ -45,15 +45,22 @@ final class Matcher {
         fillSegments(order, quoteVersion, false);
     }
 
-    /** Fills the order while others wait, so that it {@linkplain SlotPreferences#yieldsPartSlot yields part slots} at the gate too. */
-    void fillAheadOfOthers(int order) {
-        fillSegments(order, Command.NO_QUOTE, true);
+    /**
+     * Fills the order while others wait, so that at the gate it {@linkplain SlotPreferences#yieldsPartSlot yields part slots} too, and
+     * takes only one step.
+     *
+     * @return whether it took a whole step, and so may take more in this pass
+     */
+    boolean fillAheadOfOthers(int order) {
+        return fillSegments(order, Command.NO_QUOTE, true);
     }
 
-    private void fillSegments(int order, long quoteVersion, boolean rationing) {
+    private boolean fillSegments(int order, long quoteVersion, boolean rationing) {
         if (orders.getUnfilledWh(order) == 0) {
-            return;
+            return false;
         }
+        long stepWh = rationing ? book.rationing.computeStepWh(order) : Long.MAX_VALUE;
+        boolean tookStep = false;
         long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         int exemptSlot = rationing ? preferences.findExemptSlot(order) : SlotPreferences.NO_SLOT;
@@ -64,7 +71,9 @@ final class Matcher {
             collectSegments(order, slot, rationing);
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
                 long unfilledWh = orders.getUnfilledWh(order);
-                if (advanceWh >= unfilledWh || !limited) {
+                if (stepWh < unfilledWh && horizon.hasReachedGate(slot)) {
+                    tookStep |= fillSegment(order, segment, stepWh, quoteVersion) == stepWh;
+                } else if (advanceWh >= unfilledWh || !limited) {
                     fillSegment(order, segment, unfilledWh, quoteVersion);
                 } else if (advanceWh > 0) {
                     advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
@@ -75,6 +84,7 @@ final class Matcher {
             }
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
+        return tookStep;
     }
 
     private boolean needsMore(int order) {

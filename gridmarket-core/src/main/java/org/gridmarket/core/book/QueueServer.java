@@ -87,10 +87,14 @@ final class QueueServer {
             int order = candidates.get(index);
             if (canBook.test(order)) {
                 trader.begin(order);
-                matcher.fillAheadOfOthers(order);
+                boolean tookStep = matcher.fillAheadOfOthers(order);
                 book.workspace.queueBudget.consumeFill();
                 trader.commitAndEmitChanges(order, EventType.FILLED);
                 skippedCount = 0;
+                if (tookStep) {
+                    candidates.reinsertLast(book);
+                    index--;
+                }
             } else if (++skippedCount == MAX_SKIPPED_COUNT) {
                 candidates.retainUnsorted(canBook);
             }

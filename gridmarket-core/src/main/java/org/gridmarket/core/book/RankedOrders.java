@@ -18,11 +18,23 @@ final class RankedOrders {
         keys.clear();
         for (int order = 0; order < book.orders.getRowCount(); order++) {
             if (filter.test(order)) {
-                keys.add(((long) -book.rationing.computeRank(order) << 32) | order);
+                keys.add(toKey(book, order));
             }
         }
         heapSize = keys.size();
         LongHeaps.makeHeap(keys.elements(), heapSize, null);
+    }
+
+    private static long toKey(Book book, int order) {
+        return ((long) -book.rationing.computeRank(order) << 32) | order;
+    }
+
+    /** Returns the last order that {@link #get} reached to the unsorted ones, at its current rank. */
+    void reinsertLast(Book book) {
+        long[] heap = keys.elements();
+        heap[heapSize] = toKey(book, (int) heap[heapSize]);
+        heapSize++;
+        LongHeaps.upHeap(heap, heapSize, heapSize - 1, null);
     }
 
     /** Drops the orders that {@link #get} has not reached and that fail {@code filter}. */

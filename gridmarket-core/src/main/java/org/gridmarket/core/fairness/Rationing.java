@@ -1,6 +1,7 @@
 package org.gridmarket.core.fairness;
 
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Signal;
@@ -25,6 +26,9 @@ public final class Rationing {
 
     /** The rest of a window is never expected to deliver more than full power for this share of its length. */
     private static final int MAX_DUTY_PERCENT = 50;
+
+    private static final int MAX_STEPS_PER_SLOT = 4;
+    private static final int MIN_STEP_WH = 250;
 
     /** Keeps the odds of a home that has had nothing finite, at 50. */
     private static final int MIN_SERVED_PPM = 20_000;
@@ -92,6 +96,23 @@ public final class Rationing {
         long pacePpm = (long) IntegerMath.PPM - getLevelShortfallPpm(order);
         long expectedWh = Math.min(pacedWh * pacePpm / IntegerMath.PPM, remainingWh * MAX_DUTY_PERCENT / 100);
         return toRank(orders.getLevel(order), computeShortfallPpm(order, lackingWh - expectedWh, demandWh));
+    }
+
+    /**
+     * Returns the most energy that the queue gives the order in a slot at the gate before it ranks the order again.
+     *
+     * <p>In a deep shortage one slot at full power is a tenth of what a home gets in a fortnight. A level that is served at most
+     * {@code 1 / n} of its demand therefore gets a slot in {@code n} steps, which are no more fills than full service takes.
+     */
+    public long computeStepWh(int order) {
+        int stepCount = IntegerMath.PPM
+                / Math.max(IntegerMath.PPM / MAX_STEPS_PER_SLOT, IntegerMath.PPM - getLevelShortfallPpm(order));
+        if (stepCount == 1) {
+            return Long.MAX_VALUE;
+        }
+        long slotWh = Units.computeEnergyWh(
+                orders.getUsableWatts(order), boundary.getHorizon().getSlotSeconds());
+        return Math.max(MIN_STEP_WH, (slotWh + stepCount - 1) / stepCount);
     }
 
     private int toRank(int level, long shortfallPpm) {

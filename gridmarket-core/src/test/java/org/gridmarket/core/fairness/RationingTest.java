@@ -11,6 +11,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -206,6 +207,28 @@ class RationingTest {
 
         assertThat(ScarceFeeder.sumEnergyWh(grid, "c") / (double) ScarceFeeder.sumEnergyWh(grid, "a"))
                 .isCloseTo(expectedRatio, within(0.08));
+    }
+
+    /** One slot at full power is 2 kWh. The level has been served 90% or 45%. */
+    @ParameterizedTest
+    @CsvSource({"5000, 4000, 2000, 0", "55000, 4000, 1000, 1000", "55000, 8000, 2000, 2000"})
+    void queueServesASlotInStepsOnlyInADeepShortage(
+            long unservedWh, long limitWatts, long expectedFirstWh, long expectedSecondWh) {
+        TestGrid grid = createFullFeeder();
+        grid.place("b", buy(unservedWh).withPower(100_000).withSlots(1, 2));
+        List<String> deviceIds = List.of("first", "second");
+        for (String deviceId : deviceIds) {
+            grid.enrolDevice(new Device(deviceId, deviceId, "feeder", DeviceKind.EV, 4000, 0));
+            grid.place(deviceId, buy(2000).withSlots(4, 4));
+        }
+        grid.advanceTo(toSlotMillis(4) - TestGrid.MINUTE_MILLIS);
+
+        grid.setLimits("feeder", limitWatts, 0);
+        grid.runPriceRounds();
+
+        assertThat(deviceIds)
+                .map(id -> grid.getLastEvent(id).filledWh())
+                .containsExactlyInAnyOrder(expectedFirstWh, expectedSecondWh);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -15,6 +13,8 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TickSchedulingTest {
     private static final List<String> FEEDER_IDS =
@@ -82,7 +82,11 @@ class TickSchedulingTest {
         TestGrid grid = describeFeeders(6000, 200).build();
         grid.setChecksEnabled(false);
         for (String deviceId : grid.listDeviceIds()) {
-            grid.place(deviceId, deviceId.endsWith("-0") ? buy(energyWh) : buy(1000).withSlots(3, 3).withLimitPrice(0));
+            grid.place(
+                    deviceId,
+                    deviceId.endsWith("-0")
+                            ? buy(energyWh)
+                            : buy(1000).withSlots(3, 3).withLimitPrice(0));
         }
         grid.runTicks(50);
         assertThat(getReportedWatts(grid)).isEqualTo(6000L * FEEDER_IDS.size());
@@ -94,7 +98,14 @@ class TickSchedulingTest {
     }
 
     private static long getReportedWatts(TestGrid grid) {
-        return grid.getShard("gsp").getEngine().getQueries().findMarket("gsp").slots().get(1).importFlow().positionWatts();
+        return grid.getShard("gsp")
+                .getEngine()
+                .getQueries()
+                .findMarket("gsp")
+                .slots()
+                .get(1)
+                .importFlow()
+                .positionWatts();
     }
 
     /** The fixture compares each restored shard with the original, which keeps running. */
