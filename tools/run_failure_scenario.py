@@ -35,8 +35,12 @@ MAX_QUOTE_AGE_MILLIS = 1000
 MAX_NODE_MEMORY_MIB = 4096
 # A node touches its 2 GiB heap at the start, so its resident memory would hide growth below that.
 MAX_RETAINED_HEAP_MIB = 512
-# A shard queues commands for 1 s, so a herd with this latency was beyond capacity.
-OVERLOAD_P99_MILLIS = 2000
+# A client that drops no command needs 10 s x 0.4 / (1 - 0.14) = 4.7 s at full capacity for this herd's backlog.
+HERD_TO_CAPACITY_RATIO = 1.4
+HERD_FACTOR = 10
+# The first base commands/s with which to look for the capacity, by the number of server cores.
+CALIBRATION_RATES = {NODE_COUNT: 32_000, 1: 12_000}
+MAX_CALIBRATION_RUNS = 3
 
 SUBSTATION_ID = "s1"
 PEAK_HOUR = 18
@@ -88,9 +92,9 @@ def pin_process(pid: int, core: int) -> None:
     subprocess.run(["taskset", "-apc", str(core), str(pid)], check=True, capture_output=True)
 
 
-def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, failures: list[str]) -> Row:
-    """Runs a tenfold herd on three nodes."""
-    data_directory = options.work_directory / f"rate-{rate}-cores-{1 if shares_core else NODE_COUNT}"
+def run_herd(options: argparse.Namespace, name: str, rate: int, core_count: int, duration_seconds: int) -> Any:
+    """Runs a tenfold herd on three nodes. Returns the result of bench, with the nodes' memory figures added."""
+    data_directory = options.work_directory / f"{name}-cores-{core_count}-rate-{rate}"
     result_file = data_directory.with_suffix(".json")
     arguments = [
         f"--rate={rate}",
@@ -99,8 +103,9 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
         f"--base-port={options.base_port}",
         f"--herd-start-seconds={HERD_START_SECOND}",
         f"--herd-seconds={HERD_END_SECOND - HERD_START_SECOND}",
-        "--duration-seconds=50",
-        "--node-java-option=-Xlog:gc",
+        f"--herd-factor={HERD_FACTOR}",
+        f"--duration-seconds={duration_seconds}",
+        *(f"--node-java-option={option}" for option in ("-Xlog:gc", *options.node_java_option)),
         f"--data-directory={data_directory}",
         f"--output={result_file}",
     ]
@@ -112,31 +117,55 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
             lambda: benchmark.done() or len(list_node_pids(cluster_file)) == NODE_COUNT, "the nodes have started"
         )
         pids = list_node_pids(cluster_file)
-        for pid in pids if shares_core else []:
+        for pid in pids if core_count == 1 else []:
             pin_process(pid, options.first_core)
         while not benchmark.done():
             memory_mib = max(memory_mib, *map(read_peak_memory_mib, pids))
             time.sleep(0.5)
         benchmark.result()
-    result = json.loads(result_file.read_text())
+    memory = {"peakMemoryMib": memory_mib, "retainedHeapMib": read_retained_heap_mib(data_directory)}
+    return json.loads(result_file.read_text()) | memory
+
+
+def compute_herd_throughput(result: Any) -> int:
+    """Returns the mean decisions/s in the herd, after its first second."""
+    seconds = range(HERD_START_SECOND + 1, HERD_END_SECOND)
+    counts = [entry["decisionsReceived"] for entry in result["timeSeries"] if entry["second"] in seconds]
+    return sum(counts) // len(counts)
+
+
+def measure_capacity(options: argparse.Namespace, core_count: int) -> int:
+    """Doubles a herd until it gets retry-after, and returns the decisions/s in that herd."""
+    for run_index in range(MAX_CALIBRATION_RUNS):
+        rate = CALIBRATION_RATES[core_count] << run_index
+        result = run_herd(options, "calibration", rate, core_count, HERD_END_SECOND)
+        if result["overloadRefusals"]:
+            return compute_herd_throughput(result)
+    raise RuntimeError(f"{HERD_FACTOR * rate} commands/s got no retry-after; the load generator may need more cores")
+
+
+def measure_herd(options: argparse.Namespace, core_count: int, failures: list[str]) -> Row:
+    capacity = measure_capacity(options, core_count)
+    rate = round(capacity * HERD_TO_CAPACITY_RATIO / HERD_FACTOR)
+    result = run_herd(options, "herd", rate, core_count, duration_seconds=50)
     p99_millis = {entry["second"]: entry["p99Millis"] for entry in result["timeSeries"]}
     herd_p99_millis = max(p99_millis[second] for second in range(HERD_START_SECOND, HERD_END_SECOND))
     later_millis = [millis for second, millis in sorted(p99_millis.items()) if second >= HERD_END_SECOND]
     recovery_seconds = count_recovery_seconds(later_millis)
-    heap_mib = read_retained_heap_mib(data_directory)
-    is_overloaded = herd_p99_millis > OVERLOAD_P99_MILLIS
+    memory_mib, heap_mib = result["peakMemoryMib"], result["retainedHeapMib"]
     checks = {
         f"latency was normal after {recovery_seconds} s": recovery_seconds <= MAX_RECOVERY_SECONDS,
         f"a node used {memory_mib} MiB": 0 < memory_mib <= MAX_NODE_MEMORY_MIB,
         f"a node retained {heap_mib} MiB of heap": heap_mib <= MAX_RETAINED_HEAP_MIB,
         f"a quote was {result['maxQuoteAgeMillis']} ms old": result["maxQuoteAgeMillis"] < MAX_QUOTE_AGE_MILLIS,
-        "no attempt got retry-after": result["overloadRefusals"] > 0 or not is_overloaded,
+        "no attempt got retry-after": result["overloadRefusals"] > 0,
     }
-    failures += [f"rate {rate}: {message}" for message, passed in checks.items() if not passed]
+    failures += [f"{core_count}-core herd: {message}" for message, passed in checks.items() if not passed]
     return {
-        "Server cores": str(1 if shares_core else NODE_COUNT),
-        "Commands/s": f"{rate:,} to {10 * rate:,}",
-        "Most decisions in 1 s": f"{max(entry['decisionsReceived'] for entry in result['timeSeries']):,}",
+        "Server cores": str(core_count),
+        "Capacity, commands/s": f"{capacity:,}",
+        "Commands/s": f"{rate:,} to {HERD_FACTOR * rate:,}",
+        "Decisions/s in the herd": f"{compute_herd_throughput(result):,}",
         "Retry-after": f"{result['overloadRefusals']:,}",
         "Worst p99 before, ms": f"{max(p99_millis[second] for second in range(HERD_START_SECOND)):,.0f}",
         "Worst p99 in the herd, ms": f"{herd_p99_millis:,.0f}",
@@ -150,11 +179,7 @@ def measure_herd(options: argparse.Namespace, rate: int, shares_core: bool, fail
 
 
 def run_herding(options: argparse.Namespace, failures: list[str]) -> None:
-    rows = [measure_herd(options, rate, False, failures) for rate in options.rates]
-    rows.append(measure_herd(options, options.one_core_rate, True, failures))
-    print_table("Herding", rows)
-    if all(row["Retry-after"] == "0" for row in rows):
-        failures.append("no herd was beyond capacity; raise --rates")
+    print_table("Herding", [measure_herd(options, core_count, failures) for core_count in options.server_cores])
 
 
 def wait_until(condition: Callable[[], bool], description: str, timeout_seconds: int = TIMEOUT_SECONDS) -> None:
@@ -370,8 +395,9 @@ def parse_options() -> argparse.Namespace:
     scenarios = parser.add_subparsers(required=True)
     herding = scenarios.add_parser("herding")
     herding.set_defaults(run_scenario=run_herding)
-    herding.add_argument("--rates", type=int, nargs="*", default=[4000, 16_000, 32_000], help="the base commands/s")
-    herding.add_argument("--one-core-rate", type=int, default=4500, help="the same, for nodes that share one core")
+    core_counts = list(CALIBRATION_RATES)
+    herding.add_argument("--server-cores", type=int, nargs="+", choices=core_counts, default=core_counts)
+    herding.add_argument("--node-java-option", action="append", default=[], help="passed to bench")
     herding.add_argument("--first-core", type=int, default=0, help="passed to bench")
     hot_spot = scenarios.add_parser("hot-spot")
     hot_spot.set_defaults(run_scenario=run_hot_spot)
