@@ -53,6 +53,23 @@ On an idle machine, alternating `7492a19` with `609295e`, 3.4, 3.1 and 2.8 µs b
 
 Removing instructions gains nothing. What remains appears to be cache misses and mispredicted branches, spread over dozens of methods.
 
+## A node's own conditions
+
+A node applies one shard's entry at a time, and the benchmark's busy devices soon hold nine orders each. These paired runs therefore use 333,333 devices at
+64,000 commands/s, 25 ms entries, and a cache that is emptied between entries. Out of the cache, a line costs 35 ns and each adjacent one 17 ns, even when the reads are independent.
+
+| Change | CPU per command, relative | Ticks |
+|---|---|---|
+| Keep a home's orders and schedules adjacent, and prefetch a schedule's real length (kept) | 0.97 | 0.98 |
+| The real length alone | 1.02 | 1.00 |
+| Also sort each entry by feeder, not counting the sort | 0.87 | 1.03 |
+| A prefetch window of 96 | 1.06 | 1.01 |
+| Skip the outlook and the release retry on idle visits | 0.99 | 0.99 |
+| Prefetch the ended ids, and a parent's rows of its children | 1.03 | 0.99 |
+
+Sorting is the only sizeable gain, and was not kept. A server's decisions must be in batch order, and a client's batch is a fraction of an entry. The gain
+also shrinks with the entry, so it is least on the slow machines that need it.
+
 ## Wrong guesses
 
 - That one pass could walk a feeder's whole object tree, because its loads are independent between commands. It ran at about 90 ns a

@@ -119,6 +119,40 @@ All of this together, on an idle machine, alternating `7492a19` with `609295e`, 
 | Ticks for a million devices at 150,000/s, % of a core | 10.3, 9.6, 8.9 | 10.9, 8.0, 9.1 |
 | Firm energy in that run, GWh | 4.358 | 4.375 |
 
+## Sibling headroom during load
+
+The engine's probe had run after the load, not during it. During load it reproduced the cluster's tail at once. A count of the causes showed that three
+quarters of the prompt scans came from small grants in rationed slots: a parent clears one drifted row, and hundreds of feeders each read their queue for one fill.
+
+One shard with 333,333 devices at 3,333 commands/s, 300 probes on each of two seeds:
+
+| Change | Interval between probes, ms | Slowest probe, s |
+|---|---|---|
+| Before | 500 | 11.2, 6.8 |
+| A separate budget for each urgency, and a lower urgency for every small grant | 500 | 3.3, 3.1 |
+| The lower urgency only in a rationed slot | 500 | 1.5, 1.0 |
+| The same | 130 | 4.9, 10.2 |
+| A budget saves one tick's worth, so one long scan no longer blocks the next phase | 130 | 1.0, 0.9 |
+| Small grants get 20% of the budget, not 50% | 130 | 0.9, 0.8 |
+
+Firm energy stayed within 0.1%. A queue budget of 200, not 320, saved a tenth of the ticks' time and lost 0.1 to 0.2% of it, so it was not kept.
+The first version refunded a routine scan all that its fills cost. With no shared budget above it, one lower price then filled every queue in one tick.
+
+A second round of 600 probes on the same feeders found another fault. A cancel's freed headroom waited minutes for a routine curve, so the parent
+rationed siblings against sales that no longer existed.
+
+| Change | Probes that gained nothing, of 1,200 | Fourth slowest of the second 600, s |
+|---|---|---|
+| Report a freed row with no queue at once, without a scan | 167, 181 | 7.0, 7.0 |
+| Also rebuild the curves after a scan that leaves 20% of the allowance unreported | 0, 1 | 0.9, 0.9 |
+
+One or two probes of 600 still finish after 5 to 8 s. Those that were read had their first grant within 0.5 s, behind a small substation that other probes shared.
+
+## The slot's close
+
+Two thirds of it accrued the denials of orders that had joined the queue since the last review. Those commands now accrue their own, while their
+data is in the cache. Side by side on a busy machine, 112, 105 and 112 ms became 76, 63 and 67 ms, with the same fills.
+
 ## Not tried
 
 - Keep queued demand per slot incrementally. Ranked slots and limit prices would still need a scan.

@@ -79,7 +79,8 @@ class TickSchedulingTest {
     @ParameterizedTest
     @ValueSource(longs = {3000, 5000})
     void parentLearnsOfFreedHeadroomWithoutRoutineScans(long energyWh) {
-        TestGrid grid = describeFeeders(6000, 200).build();
+        TestGrid grid = describeFeeders(6000, 500).build();
+        grid.setLimits("gsp", 1_000_000, 1_000_000);
         grid.setChecksEnabled(false);
         for (String deviceId : grid.listDeviceIds()) {
             grid.place(
