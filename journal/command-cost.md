@@ -67,8 +67,8 @@ A node applies one shard's entry at a time, and the benchmark's busy devices soo
 | Skip the outlook and the release retry on idle visits | 0.99 | 0.99 |
 | Prefetch the ended ids, and a parent's rows of its children | 1.03 | 0.99 |
 
-Sorting is the only sizeable gain, and was not kept. A server's decisions must be in batch order, and a client's batch is a fraction of an entry. The gain
-also shrinks with the entry, so it is least on the slow machines that need it.
+Sorting is the only sizeable gain, and was not kept. A server's decisions must be in batch order, so the client would have to sort, and undo that in the
+results. With the 800 commands of a batch on a slow machine, sorting gives only 0.95, or 0.94 if a repeated feeder is prefetched once.
 
 ## Wrong guesses
 
