@@ -30,7 +30,7 @@ public enum Parameter {
     /** The weight of silver's shortfall in a rank; bronze's is 1. */
     SILVER_WEIGHT(2, 1, 20),
     /** A bronze home outranks a silver one while its served share is below this part of that home's; 0 sets no minimum. */
-    MIN_BRONZE_SHARE_PERMILLE(800, 0, 1000),
+    MIN_BRONZE_SHARE_PERMILLE(850, 0, 1000),
     /** The share of a home's history that is forgotten each day. */
     SHORTFALL_DECAY_PERMILLE(10, 1, 1000),
     /** 1 gives no rank to a home's demand far above that of its feeder's other homes; 0 counts all feasible demand. */
