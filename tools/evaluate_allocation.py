@@ -20,7 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
-from statistics import fmean
+from statistics import fmean, median
 from types import SimpleNamespace
 from typing import Any
 
@@ -97,12 +97,15 @@ def group_homes(homes: Iterable[Home], get_key: Callable[[Home], str]) -> dict[s
     return groups
 
 
-def compute_worst_percent(groups: Iterable[list[Home]]) -> float:
-    """Returns the mean over the worst 1% of homes of their share served, as a percentage of their group's mean."""
+def compute_worst_percent(
+    groups: Iterable[list[Home]], compute_average: Callable[[list[float]], float] = fmean
+) -> float:
+    """Returns the mean over the worst 1% of homes of their share served, as a percentage of their group's average."""
     ratios = []
     for homes in groups:
-        mean_percent = compute_served_percent(homes)
-        ratios += [compute_served_percent([home]) / mean_percent if mean_percent else 1 for home in homes]
+        percents = [compute_served_percent([home]) for home in homes]
+        average_percent = compute_average(percents)
+        ratios += [percent / average_percent if average_percent else 1 for percent in percents]
     return 100 * fmean(sorted(ratios)[: max(1, len(ratios) // 100)])
 
 
@@ -250,6 +253,7 @@ def measure_fairness(run: Run, node_id: str) -> Row:
         cells["Worst 1%, % of feeder mean"].append(f"{compute_worst_percent(feeders):.1f}")
         feeders_with_cancels = [[count_cancelled_energy(home) for home in feeder] for feeder in feeders]
         cells["The same, with cancelled orders' energy"].append(f"{compute_worst_percent(feeders_with_cancels):.1f}")
+        cells["Worst 1%, % of feeder median"].append(f"{compute_worst_percent(feeders, median):.1f}")
         cells["Worst 1%, % of substation mean"].append(f"{compute_worst_percent(substations):.1f}")
         cells["Early minus late"].append(f"{arrival_gap:+z.1f}")
         cells["Small minus large feeders"].append(f"{size_gap:+z.1f}")
