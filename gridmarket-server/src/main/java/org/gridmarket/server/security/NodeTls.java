@@ -1,6 +1,7 @@
 package org.gridmarket.server.security;
 
 import io.grpc.netty.GrpcSslContexts;
+import io.grpc.util.CertificateUtils;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -9,12 +10,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import javax.net.ssl.SSLException;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.transport.TransportConfig;
@@ -67,21 +64,16 @@ public final class NodeTls {
 
     /** Netty's own reader would load and verify Bouncy Castle, which is a fifth of a node's start-up time. */
     private PrivateKey readPrivateKey() {
-        try {
-            String base64 = Files.readString(privateKeyFile).replaceAll("-----[A-Z ]+-----", "");
-            return KeyFactory.getInstance("EC")
-                    .generatePrivate(
-                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
+        try (InputStream input = Files.newInputStream(privateKeyFile)) {
+            return CertificateUtils.getPrivateKey(input);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException exception) {
-            throw new InvalidInputException(privateKeyFile + ": cannot read a PKCS #8 EC key: " + exception, exception);
+            throw new InvalidInputException(privateKeyFile + ": cannot read a PKCS #8 key: " + exception, exception);
         }
     }
 
     private X509Certificate[] readCertificates() {
         try (InputStream input = Files.newInputStream(certificateFile)) {
-            return CertificateFactory.getInstance("X.509")
-                    .generateCertificates(input)
-                    .toArray(X509Certificate[]::new);
+            return CertificateUtils.getX509Certificates(input);
         } catch (IOException | GeneralSecurityException exception) {
             throw new InvalidInputException(certificateFile + ": cannot read a certificate: " + exception, exception);
         }
