@@ -73,13 +73,20 @@ def encode_transaction(generator: random.Random, key_count: int, put_count: int)
 async def measure_load(address: str, options: argparse.Namespace) -> dict[str, float]:
     generator = random.Random(options.seed)
     latencies_millis = []
+    failure_count = 0
     async with grpc.aio.insecure_channel(address, options=[("grpc.enable_http_proxy", 0)]) as channel:
         call_transaction = channel.unary_unary("/etcdserverpb.KV/Txn")
         due_time = time.monotonic()
         start_time = due_time + options.warm_up_seconds
 
         async def send_transaction(intended_time: float) -> None:
-            await call_transaction(encode_transaction(generator, options.keys, options.puts_per_transaction))
+            nonlocal failure_count
+            try:
+                await call_transaction(encode_transaction(generator, options.keys, options.puts_per_transaction))
+            except grpc.aio.AioRpcError:
+                # An overloaded member times out or refuses. That is a result, so the run continues.
+                failure_count += 1
+                return
             if intended_time >= start_time:
                 latencies_millis.append(1000 * (time.monotonic() - intended_time))
 
@@ -90,10 +97,13 @@ async def measure_load(address: str, options: argparse.Namespace) -> dict[str, f
                 due_time += generator.expovariate(options.rate / options.puts_per_transaction)
     latencies_millis.sort()
     count = len(latencies_millis)
+    if count == 0:
+        raise SystemExit(f"error: no measured transaction succeeded, and {failure_count} failed")
     return {
         "putsPerSecond": round(count * options.puts_per_transaction / (time.monotonic() - start_time)),
         "p50Millis": round(latencies_millis[count // 2], 1),
         "p99Millis": round(latencies_millis[count * 99 // 100], 1),
+        "failedTransactions": failure_count,
     }
 
 
