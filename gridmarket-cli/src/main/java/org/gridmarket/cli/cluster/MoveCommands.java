@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class MoveCommands {
     private static final int MAX_LISTED_MARKETS = 3;
+    private static final double SATURATED_UTILIZATION = 0.95;
 
     private MoveCommands() {}
 
@@ -99,6 +100,10 @@ final class MoveCommands {
                 List<PlannedMove> moves =
                         RebalancePlanner.planMoves(load.markets(), capacitiesByShardId, tolerancePercent / 100.0);
                 printLoads(output, load, capacitiesByShardId, moves);
+                if (load.machines().stream().anyMatch(machine -> machine.utilization() > SATURATED_UTILIZATION)) {
+                    output.println(
+                            "A saturated machine may be slower than it seems. Run the command again, preferably at a lower load.");
+                }
                 if (moves.isEmpty()) {
                     output.println("No move is needed, or none would help.");
                 }
