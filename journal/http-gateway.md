@@ -63,3 +63,22 @@ ignoring a misspelt `limitPricePerMwh` would buy at any price.
 The description is a file, not generated from the code, so that it is an independent statement of the contract. The API
 tests validate their JSON exchanges against it with undescribed fields forbidden, and compare its routes and enums with
 the code's.
+
+## Single commands through a cold node
+
+On twelve machines, the first 500 commands through a node had a p99 of up to 131 ms and a maximum of 705 ms. Twelve local nodes with TLS and 100,000
+devices reproduce that. The gateway node has a core, the other eleven share three, and each run sends 500 commands for new devices through another node.
+The three runs of a row follow each other on one cluster, which warms up meanwhile. The rows were not alternated.
+
+| | p50, ms | p99, ms | First command, ms | Classes loaded |
+|---|---|---|---|---|
+| Before | 51, 41, 38 | 133, 75, 77 | 996, 904, 988 | 740 |
+| Lookups without a read barrier, and a warm-up thread | 33, 26, 23 | 81, 59, 56 | 502, 427, 445 | 300 |
+| With `?feederId=` too; the fourth and fifth run on that cluster | 11, 12 | 40, 39 | 272, 304 | 250 |
+
+The maximum is always the first command, which loads classes, fetches the routing table and connects to every leader. The warm-up can shorten only that one.
+The median is the lookup: it asks every shard, and each leader then asked both followers. A device's feeder never changes, so now only a negative answer is
+confirmed. Batching was suspected too, but an idle stream does not wait, and a lookup waits 2 ms.
+
+A lookup still grows with the number of shards. A Bloom filter for each shard would end that. It was not built, because the gateway has only its callers'
+tokens, and a filter would tell an aggregator which other devices exist.
