@@ -74,16 +74,22 @@ final class Curtailer {
 
     /** A fill that gives no relief must also yield the headroom that a curtailment in the other direction waits for. */
     private long getExcessWatts(int order, int fill) {
-        int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
+        int slot = horizon.getSlot(schedule.getStart(fill));
+        int row = Horizon.toRow(slot, orders.getDirection(order));
         if (row < horizon.getFirstTradingRow()) {
             return 0;
         }
         if (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row)) {
             return schedule.getWatts(fill);
         }
-        return schedule.givesRelief(fill) || !blocked
-                ? getOwnExcessWatts(row)
-                : getWattsAboveLimit(row, book.positions.getWatts(row) + getOwnExcessWatts(Horizon.toOppositeRow(row)));
+        if (schedule.givesRelief(fill)) {
+            return getOwnExcessWatts(row);
+        }
+        // Only the highest of an order's part-slot fills counts in the position.
+        long watts = (long) book.positions.getWatts(row)
+                - schedule.getPartSlotPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
+                + schedule.getWatts(fill);
+        return getWattsAboveLimit(row, watts + (blocked ? getOwnExcessWatts(Horizon.toOppositeRow(row)) : 0));
     }
 
     private boolean holdsExcess(int order) {

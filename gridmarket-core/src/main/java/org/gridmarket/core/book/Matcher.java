@@ -134,7 +134,17 @@ final class Matcher {
     private long computeMaxWatts(int order, int segment) {
         long headroom = Math.max(0, book.offers.getHeadroom(getSegmentRow(order), orders.getLevel(order)));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
-        return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom);
+        return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom + getSharedWatts(segment));
+    }
+
+    /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
+    private int getSharedWatts(int segment) {
+        int slot = segments.getSlot();
+        long remainingSeconds =
+                Math.min(horizon.getSlotSeconds(), horizon.getEndSecond(slot) - horizon.getTradingSecond());
+        return segments.getSeconds(segment) == remainingSeconds
+                ? 0
+                : trader.getPartSlotWatts(slot) - segments.getHeldWatts(segment);
     }
 
     private int getPeakWatts(int segment) {

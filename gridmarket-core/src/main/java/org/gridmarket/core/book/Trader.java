@@ -51,22 +51,33 @@ final class Trader {
         oldReleasePending = orders.isReleasePending(order);
         orders.loadSchedule(order, schedule);
         long nowSecond = horizon.getTradingSecond();
-        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < nowSecond; fill++) {
-            int slot = horizon.getSlot(schedule.getStart(fill));
-            if (slot >= 0 && schedule.getEnd(fill) <= nowSecond && schedule.getEnd(fill) < horizon.getEndSecond(slot)) {
-                movePosition(order, slot, -schedule.getWatts(fill), false);
+        if (schedule.size() > 0 && schedule.getStart(0) < nowSecond) {
+            int slot = horizon.getSlot(nowSecond);
+            int oldWatts = getPartSlotWatts(slot);
+            schedule.dropBefore(nowSecond);
+            int watts = oldWatts == 0 ? 0 : getPartSlotWatts(slot) - oldWatts;
+            if (watts < 0) {
+                movePosition(order, slot, watts, false);
+                wakeSiblings(order, slot);
             }
         }
-        schedule.dropBefore(nowSecond);
+    }
+
+    /** Returns the headroom that the order's part-slot fills take in {@code slot}. They never overlap, so they share it. */
+    int getPartSlotWatts(int slot) {
+        return schedule.getPartSlotPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
     }
 
     /** Moves the order's sold power to {@code level}, before an amendment changes the order's level. */
     void moveToLevel(int order, int level) {
-        for (int fill = 0; level != orders.getLevel(order) && fill < schedule.size(); fill++) {
-            int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
-            book.positions.add(row, orders.getLevel(order), -schedule.getWatts(fill), false);
-            book.positions.add(row, level, schedule.getWatts(fill), false);
+        for (int fill = 0; level != orders.getLevel(order) && fill < schedule.size(); ) {
+            int slot = horizon.getSlot(schedule.getStart(fill));
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            int watts = schedule.getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
+            book.positions.add(row, orders.getLevel(order), -watts, false);
+            book.positions.add(row, level, watts, false);
             book.markRowChanged(row);
+            fill = schedule.findFirstEndingAfter(horizon.getEndSecond(slot));
         }
     }
 
@@ -156,11 +167,16 @@ final class Trader {
         event.addChange(
                 kind, schedule.getStart(fill), schedule.getEnd(fill), direction.getSign() * watts, importWh, amount);
         orders.addFilledWh(order, energyWh);
-        movePosition(order, slot, watts, schedule.givesRelief(fill));
+        boolean givesRelief = schedule.givesRelief(fill);
+        int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
         schedule.update(
                 fill,
                 newWatts,
                 schedule.getAmount(fill) + (kind == FillKind.FILL ? amount : -schedule.prorateAmount(fill, -energyWh)));
+        movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);
+        if (watts < 0) {
+            wakeSiblings(order, slot);
+        }
     }
 
     private void emitPosting(int order, int slot, int importWh, long amount, long[] rentsBefore) {
@@ -190,7 +206,11 @@ final class Trader {
             // Only another feeder can use this headroom.
             book.urgentRows.set(row);
         }
-        if (watts < 0 && hasQueuedSibling(order)) {
+    }
+
+    /** A lower fill frees the device's rating, and lifts the cost floor of the home's opposite orders. */
+    private void wakeSiblings(int order, int slot) {
+        if (hasQueuedSibling(order)) {
             book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
             for (QueueChanges changes : book.queueChanges) {
                 changes.record(slot, slot + 1, 0);

@@ -105,6 +105,17 @@ public final class Schedule {
         return reliefWatts + partSlotWatts;
     }
 
+    /** Returns the highest power of the fills that start in {@code [startSecond, endSecond)} and give no relief. */
+    public int getPartSlotPeakWatts(long startSecond, long endSecond) {
+        int watts = 0;
+        for (int fill = 0; fill < size && getStart(fill) < endSecond; fill++) {
+            if (getStart(fill) >= startSecond && !givesRelief(fill)) {
+                watts = Math.max(watts, getWatts(fill));
+            }
+        }
+        return watts;
+    }
+
     /** Returns the first fill with exactly this interval, after inserting it with no power if it is absent. */
     public int findOrInsert(long startSecond, int seconds, boolean givesRelief) {
         int fill = 0;

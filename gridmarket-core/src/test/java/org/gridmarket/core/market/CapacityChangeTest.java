@@ -184,6 +184,23 @@ class CapacityChangeTest {
     }
 
     @Test
+    void consecutivePartSlotFillsOfAnOrderShareTheirHeadroom() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        long startMillis = TestGrid.toSlotMillis(1);
+        grid.place("a", buy(1000).withPower(6000).withWindow(startMillis, startMillis + 10 * TestGrid.MINUTE_MILLIS));
+        grid.amend("a", buy(1500).withPower(6000).withWindow(startMillis, startMillis + 20 * TestGrid.MINUTE_MILLIS));
+        assertThat(grid.getMarket("feeder").slots().get(1).importFlow().positionWatts())
+                .isEqualTo(6000);
+
+        grid.setLimits("feeder", 4200, 0);
+        grid.runPriceRounds();
+
+        // The second fill, of 3000 W, still fits.
+        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(700 + 500);
+        grid.finishAudit();
+    }
+
+    @Test
     void deratingStaysPendingAndNamesTheUnreachableChild() {
         TestGrid grid = createFullTree(4);
         grid.getNetwork().isolateMarket("left");

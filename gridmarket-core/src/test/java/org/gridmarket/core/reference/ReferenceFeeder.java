@@ -143,7 +143,11 @@ final class ReferenceFeeder {
                 .filter(other -> other.slot == fill.slot && !isInWindow(other, order))
                 .mapToLong(other -> other.watts)
                 .sum();
-        long maxWatts = Math.min(order.watts() - pendingWatts, fill.watts + computeHeadroomWatts(fill.slot, order));
+        long heldWatts = listFills(fill.deviceId).stream()
+                .filter(other -> other.slot == fill.slot && givesRelief(other) == givesRelief(fill))
+                .mapToLong(other -> other.watts)
+                .reduce(0, Math::max);
+        long maxWatts = Math.min(order.watts() - pendingWatts, heldWatts + computeHeadroomWatts(fill.slot, order));
         long maxWh =
                 Math.min(fill.toEnergyWh(maxWatts), fill.getEnergyWh() + order.energyWh() - sumFilledWh(fill.deviceId));
         long maxCost = order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
@@ -163,10 +167,14 @@ final class ReferenceFeeder {
     }
 
     private long sumUsedWatts(ReferenceSlot slot, Side side) {
-        return fills.stream()
-                .filter(fill -> fill.slot == slot && (fill.side == side || givesRelief(fill)))
-                .mapToLong(fill -> fill.side == side ? fill.watts : -fill.watts)
-                .sum();
+        Map<String, Long> partSlotWatts = fills.stream()
+                .filter(fill -> fill.slot == slot && fill.side == side && !givesRelief(fill))
+                .collect(Collectors.toMap(fill -> fill.deviceId, fill -> fill.watts, Math::max));
+        return partSlotWatts.values().stream().reduce(0L, Long::sum)
+                + fills.stream()
+                        .filter(fill -> fill.slot == slot && givesRelief(fill))
+                        .mapToLong(fill -> fill.side == side ? fill.watts : -fill.watts)
+                        .sum();
     }
 
     private boolean givesRelief(Fill fill) {
