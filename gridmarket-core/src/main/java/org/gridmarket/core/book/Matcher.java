@@ -65,12 +65,16 @@ final class Matcher {
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         int exemptSlot = rationing ? preferences.findExemptSlot(order) : SlotPreferences.NO_SLOT;
         collectSlots(order, quoteVersion, advanceWh <= 0 && exemptSlot == SlotPreferences.NO_SLOT);
-        while (!slots.isEmpty() && needsMore(order)) {
+        while (!slots.isEmpty() && needsMore(order, 0)) {
             int slot = slots.pollCheapest();
             boolean limited = slot != exemptSlot && isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot, rationing);
-            for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order);
+            // An order that names a quote must fill whole.
+            long reservedWh = (rationing || limited) && quoteVersion == Command.NO_QUOTE
+                    ? preferences.computeReservedWh(order, slot)
+                    : 0;
+            for (int segment = 0; segment < segments.size() && needsMore(order, reservedWh); segment++) {
+                long unfilledWh = orders.getUnfilledWh(order) - reservedWh;
                 if (stepWh < unfilledWh && horizon.hasReachedGate(slot)) {
                     tookStep |= fillSegment(order, segment, stepWh, quoteVersion) == stepWh;
                 } else if (advanceWh >= unfilledWh || !limited) {
@@ -87,8 +91,8 @@ final class Matcher {
         return tookStep;
     }
 
-    private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > 0 && !schedule.isFull();
+    private boolean needsMore(int order, long reservedWh) {
+        return orders.getUnfilledWh(order) > reservedWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
@@ -201,8 +205,9 @@ final class Matcher {
     private void collectSegments(int order, int slot, boolean rationing) {
         long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
         long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        boolean mayYield = end - start < horizon.getSlotSeconds() && (rationing || !horizon.hasReachedGate(slot));
-        if (mayYield && preferences.yieldsPartSlot(order, slot)) {
+        boolean mayYield = rationing || !horizon.hasReachedGate(slot);
+        if (end - start < horizon.getSlotSeconds()
+                && (preferences.waitsForStart(order, slot) || (mayYield && preferences.yieldsPartSlot(order, slot)))) {
             segments.reset(slot);
         } else {
             splitAtFills(slot, start, end);
@@ -245,7 +250,9 @@ final class Matcher {
     long computeRequestedWatts(int order, int slot) {
         long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
         long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+        if (end - start < MIN_REQUEST_SECONDS
+                || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)
+                || preferences.waitsForStart(order, slot)) {
             return 0;
         }
         // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.
@@ -276,6 +283,13 @@ final class Matcher {
             }
         }
         return watts;
+    }
+
+    /** Returns whether {@link #fill} may give the order more at the gate than {@link #fillAheadOfOthers} has. */
+    boolean mayHaveYielded(int order) {
+        return horizon.hasReachedGate(book.getFirstSlot(order))
+                && (orders.getEarliestStart(order) > horizon.getTradingSecond()
+                        || preferences.endsInsideUncontestedSlot(order));
     }
 
     int computeSlotRank(int order, int slot) {

@@ -102,8 +102,8 @@ final class QueueServer {
         if (!isAnyOpen(openRows) || !book.horizon.hasReachedGate(Horizon.toSlot(openRows[0]))) {
             return;
         }
-        // What is left goes to the orders that yielded a part slot. The earliest start uses most of the slot.
-        candidates.retainByStart(orders, this::startsInGateSlot);
+        // What is left goes to the orders that yielded or reserved energy. The earliest start uses most of the slot.
+        candidates.retainByStart(orders, matcher::mayHaveYielded);
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
             if (canBook.test(order)) {
@@ -121,11 +121,6 @@ final class QueueServer {
             }
         }
         return false;
-    }
-
-    private boolean startsInGateSlot(int order) {
-        return orders.getEarliestStart(order) > book.horizon.getTradingSecond()
-                && book.horizon.hasReachedGate(book.getFirstSlot(order));
     }
 
     private boolean canBookAny(int order, int[] rows) {

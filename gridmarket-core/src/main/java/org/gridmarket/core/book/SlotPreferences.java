@@ -20,10 +20,13 @@ final class SlotPreferences {
     private static final int FIRST_DAY_MIN_COVERED_PERCENT = 70;
 
     /**
-     * An order yields its last slot if it covers less than this and the slot before is short. The last slot's own
-     * scarcity is too low for that, because the orders that it turns away fill in earlier slots and never wait in it.
+     * An order yields its first or last slot if it covers less than this and the adjacent slot is short. The slot's own
+     * scarcity is too low for that, because the orders that it turns away fill in other slots and never wait in it.
      */
-    private static final int LAST_SLOT_MIN_COVERED_PERCENT = 35;
+    private static final int EDGE_SLOT_MIN_COVERED_PERCENT = 35;
+
+    /** Before a short slot, an order that covers less than this of its first slot gets it only near its own start. */
+    private static final int GATE_MIN_COVERED_PERCENT = 70;
 
     /** Below this scarcity, a part slot can deliver much more to some orders than to those that last waited in it. */
     private static final int MAX_UNCONTESTED_SCARCITY_PERCENT = 50;
@@ -55,14 +58,18 @@ final class SlotPreferences {
 
     /** Returns what the loaded order adds to the cost of {@code row} when it compares slots. It is never charged. */
     int computeExpectedRent(int row) {
-        if (!book.offers.isLimitedByAdvanceShare(row)) {
-            return 0;
-        }
-        int scarcityPercent = book.shortages.computeContendedScarcityPercent(firstDayRow + row);
+        return book.offers.isLimitedByAdvanceShare(row)
+                ? rentPerPercent
+                        * estimateIfUnknown(book.shortages.computeContendedScarcityPercent(firstDayRow + row), row)
+                : 0;
+    }
+
+    /** Returns {@code scarcityPercent}, or the loaded order's estimate for {@code row} if that is unknown. */
+    private int estimateIfUnknown(int scarcityPercent, int row) {
         if (scarcityPercent == ShortageMemory.UNKNOWN_SCARCITY) {
-            scarcityPercent = Horizon.toSlot(row) < coldEndSlot ? 100 : 0;
+            return Horizon.toSlot(row) < coldEndSlot ? 100 : 0;
         }
-        return rentPerPercent * scarcityPercent;
+        return scarcityPercent;
     }
 
     /**
@@ -81,9 +88,8 @@ final class SlotPreferences {
         if (book.maker.getRentLevel(row) == RentLadder.TOP_LEVEL) {
             return true;
         }
-        if (endsEarly
-                && computeCoveredPercent(order, slot) < LAST_SLOT_MIN_COVERED_PERCENT
-                && getScarcityPercent(row - Horizon.ROWS_PER_SLOT) > 0) {
+        if (computeCoveredPercent(order, slot) < EDGE_SLOT_MIN_COVERED_PERCENT
+                && getScarcityPercent(endsEarly ? row - Horizon.ROWS_PER_SLOT : row + Horizon.ROWS_PER_SLOT) > 0) {
             return true;
         }
         if (!book.offers.isLimitedByAdvanceShare(row)) {
@@ -98,6 +104,59 @@ final class SlotPreferences {
         return computeCoveredPercent(order, slot) < scarcityPercent;
     }
 
+    /**
+     * Returns whether the order leaves a ranked {@code slot} to orders that are yet to be placed, until the last review
+     * before its own start. Any that is placed meanwhile covers more of the slot with the same headroom.
+     */
+    boolean waitsForStart(int order, int slot) {
+        long startSecond = orders.getEarliestStart(order);
+        if (startSecond <= horizon.getStartSecond(slot)
+                || !horizon.isRanked(slot)
+                || !horizon.isAfterNextGate(startSecond)) {
+            return false;
+        }
+        return computeCoveredPercent(order, slot) < GATE_MIN_COVERED_PERCENT
+                && getScarcityPercent(Horizon.toRow(slot + 1, orders.getDirection(order))) > 0
+                && !needsPartSlots(order);
+    }
+
+    /**
+     * Returns the energy that the loaded order does not book in a contested {@code slot}, because its last slot should
+     * still deliver it. That slot can be full ahead, yet its headroom returns to the queue as the shorter fills in it end.
+     * Gold reserves nothing, because it would lose the time until then.
+     */
+    long computeReservedWh(int order, int slot) {
+        int contestedRow = Horizon.toRow(slot, orders.getDirection(order));
+        int contestedPercent =
+                estimateIfUnknown(book.shortages.getScarcityPercent(firstDayRow + contestedRow), contestedRow);
+        if (contestedPercent < MAX_UNCONTESTED_SCARCITY_PERCENT
+                || orders.getLevel(order) == ServiceLevel.GOLD.ordinal()) {
+            return 0;
+        }
+        int lastSlot = book.getEndSlot(order) - 1;
+        int row = Horizon.toRow(lastSlot, orders.getDirection(order));
+        int scarcityPercent = estimateIfUnknown(book.shortages.getScarcityPercent(firstDayRow + row), row);
+        int maxCost = book.offers.getCost(contestedRow) + rentPerPercent * (contestedPercent - scarcityPercent);
+        if (!endsInsideUncontestedSlot(order)
+                || slot == lastSlot
+                || computeCoveredPercent(order, lastSlot) < Math.max(scarcityPercent, EDGE_SLOT_MIN_COVERED_PERCENT)
+                || !book.boundary.isOpen(row)
+                || book.offers.getCost(row) > Math.min(maxCost, orders.getMaxCost(order))) {
+            return 0;
+        }
+        long startSecond = horizon.getStartSecond(lastSlot);
+        int watts = book.workspace.homeBookings.getMaxWatts(lastSlot)
+                - book.workspace.schedule.getPeakWatts(orders.getDeadline(order) - 1, orders.getDeadline(order));
+        return Units.computeEnergyWh(Math.max(0, watts), orders.getDeadline(order) - startSecond);
+    }
+
+    boolean endsInsideUncontestedSlot(int order) {
+        int slot = book.getEndSlot(order) - 1;
+        return orders.getDeadline(order) < horizon.getEndSecond(slot)
+                && getScarcityPercent(Horizon.toRow(slot, orders.getDirection(order)))
+                        < MAX_UNCONTESTED_SCARCITY_PERCENT;
+    }
+
     private int getScarcityPercent(int row) {
         return book.shortages.getScarcityPercent(book.shortages.toDayRow(row));
     }
@@ -108,14 +167,11 @@ final class SlotPreferences {
      */
     int findExemptSlot(int order) {
         int slot = book.getEndSlot(order) - 1;
-        if (orders.getDeadline(order) >= horizon.getEndSecond(slot)
-                || !horizon.hasReachedGate(book.getFirstSlot(order))) {
+        if (!horizon.hasReachedGate(book.getFirstSlot(order)) || !endsInsideUncontestedSlot(order)) {
             return NO_SLOT;
         }
         int row = Horizon.toRow(slot, orders.getDirection(order));
-        boolean exempt = book.offers.isLimitedByAdvanceShare(row)
-                && book.offers.isOpenTo(row, orders.getLevel(order))
-                && getScarcityPercent(row) < MAX_UNCONTESTED_SCARCITY_PERCENT;
+        boolean exempt = book.offers.isLimitedByAdvanceShare(row) && book.offers.isOpenTo(row, orders.getLevel(order));
         return exempt ? slot : NO_SLOT;
     }
 

@@ -133,6 +133,11 @@ public final class Horizon {
         return getStartSecond(slot) <= gateSecond + REVIEW_SECONDS;
     }
 
+    /** Returns whether {@code second} lies at least the gate's lead time after the next periodic review. */
+    public boolean isAfterNextGate(long second) {
+        return second >= gateSecond + REVIEW_SECONDS;
+    }
+
     public int countRankedSlots() {
         return countSlotsBefore(gateSecond + REVIEW_SECONDS + 1);
     }

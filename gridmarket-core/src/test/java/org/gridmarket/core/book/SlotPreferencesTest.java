@@ -113,6 +113,62 @@ class SlotPreferencesTest {
         assertThat(sumFilledWh(grid, "c", lastSlotMillis)).isEqualTo(expectedWh);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 0", "19, 1100"})
+    void orderYieldsAShortFirstSlotBeforeAScarceOne(int delayMinutes, long expectedWh) {
+        TestGrid grid = createFeederAfterShortage(30);
+        TestOrder order = createLateOrder(10_000, NEXT_SHORT_SLOT - 1, delayMinutes);
+
+        grid.place("c", order);
+
+        assertThat(sumFilledWh(grid, "c", order.startMillis())).isEqualTo(expectedWh);
+    }
+
+    @Test
+    void lateStartLeavesHeadroomToNewOrdersAndGetsTheRestBeforeItStarts() {
+        TestGrid grid = createFeederAfterShortage(30);
+        int slot = NEXT_SHORT_SLOT - 1;
+        TestOrder lateOrder = createLateOrder(10_000, slot, 20);
+        TestOrder newOrder = createLateOrder(10_000, slot, 6).withPower(3000);
+        grid.place("c", lateOrder);
+        grid.advanceTo(toSlotMillis(slot) + 5 * MINUTE_MILLIS);
+
+        grid.place("a", newOrder);
+        grid.advanceTo(lateOrder.startMillis() - 2 * MINUTE_MILLIS);
+
+        assertThat(sumFilledWh(grid, "a", newOrder.startMillis())).isEqualTo(1200);
+        assertThat(sumFilledWh(grid, "c", lateOrder.startMillis())).isEqualTo(500);
+    }
+
+    @Test
+    void orderReservesEnergyForAFullLastSlotThatShorterFillsWillFree() {
+        TestGrid grid = createFeederAfterShortage(30);
+        long lastSlotMillis = toSlotMillis(NEXT_SHORT_SLOT + 1);
+        TestOrder order = buy(3000).withPower(LIMIT_WATTS).withSlots(NEXT_SHORT_SLOT, NEXT_SHORT_SLOT);
+        grid.place("a", order.withEnergy(100).withWindow(lastSlotMillis, lastSlotMillis + MINUTE_MILLIS));
+
+        grid.place("b", order.withWindow(order.startMillis(), lastSlotMillis + 25 * MINUTE_MILLIS));
+        grid.place("c", order);
+        grid.advanceTo(lastSlotMillis + MINUTE_MILLIS);
+
+        assertThat(sumFilledWh(grid, "b", order.startMillis())).isEqualTo(500);
+        assertThat(sumFilledWh(grid, "c", order.startMillis())).isEqualTo(2500);
+        assertThat(grid.getLastEvent("b").filledWh()).isEqualTo(2900);
+    }
+
+    @Test
+    void reservedEnergyTakesHeadroomThatIsIdleAtTheGate() {
+        TestGrid grid = createFeederAfterShortage(30);
+        long lastSlotMillis = toSlotMillis(NEXT_SHORT_SLOT + 1);
+        TestOrder order = buy(3000).withPower(LIMIT_WATTS);
+        grid.place("a", order.withEnergy(100).withWindow(lastSlotMillis, lastSlotMillis + MINUTE_MILLIS));
+        grid.place("b", order.withWindow(toSlotMillis(NEXT_SHORT_SLOT), lastSlotMillis + 25 * MINUTE_MILLIS));
+
+        grid.advanceTo(toSlotMillis(NEXT_SHORT_SLOT) - MINUTE_MILLIS);
+
+        assertThat(sumFilledWh(grid, "b", toSlotMillis(NEXT_SHORT_SLOT))).isEqualTo(3000);
+    }
+
     @Test
     void deferredOrderBooksItsLastPartSlotOnceItsWindowReachesTheGate() {
         TestGrid grid = GridBuilder.describeFeeder(LIMIT_WATTS)
