@@ -31,6 +31,14 @@ final class SlotPreferences {
     /** Below this scarcity, a part slot can deliver much more to some orders than to those that last waited in it. */
     private static final int MAX_UNCONTESTED_SCARCITY_PERCENT = 50;
 
+    /**
+     * The least scarcity of a distant slot for a buy. Later orders will raise that slot's price, whereas cheap supply in a
+     * near slot perishes; see journal/supply-cost.md.
+     */
+    private static final int DISTANT_SCARCITY_PERCENT = 3;
+
+    private static final int DISTANT_SECONDS = 2 * Units.SECONDS_PER_HOUR;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -39,6 +47,7 @@ final class SlotPreferences {
     private int firstDayRow;
     private int rentPerPercent;
     private int coldEndSlot;
+    private int firstDistantRow;
 
     SlotPreferences(Book book) {
         this.book = book;
@@ -51,6 +60,9 @@ final class SlotPreferences {
         Direction direction = orders.getDirection(order);
         firstDayRow = book.shortages.toDayRow(0);
         rentPerPercent = horizon.getRules().get(Parameter.EXPECTED_RENT) / 100;
+        firstDistantRow = direction == Direction.IMPORT
+                ? Horizon.toRow(DISTANT_SECONDS / horizon.getSlotSeconds(), direction)
+                : Integer.MAX_VALUE;
         // Without history, the end of a window is the best guess at slots that few other windows cover.
         coldEndSlot =
                 book.rationing.expectsFirstDayShortage(direction) ? horizon.getSlot(orders.getDeadline(order)) - 1 : 0;
@@ -58,10 +70,10 @@ final class SlotPreferences {
 
     /** Returns what the loaded order adds to the cost of {@code row} when it compares slots. It is never charged. */
     int computeExpectedRent(int row) {
-        return book.offers.isLimitedByAdvanceShare(row)
-                ? rentPerPercent
-                        * estimateIfUnknown(book.shortages.computeContendedScarcityPercent(firstDayRow + row), row)
+        int scarcityPercent = book.offers.isLimitedByAdvanceShare(row)
+                ? estimateIfUnknown(book.shortages.computeContendedScarcityPercent(firstDayRow + row), row)
                 : 0;
+        return rentPerPercent * Math.max(scarcityPercent, row < firstDistantRow ? 0 : DISTANT_SCARCITY_PERCENT);
     }
 
     /** Returns {@code scarcityPercent}, or the loaded order's estimate for {@code row} if that is unknown. */

@@ -82,6 +82,20 @@ class SlotPreferencesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"4, 149, 1", "4, 151, 4", "3, 1, 3"})
+    void buyPrefersANearSlotToASlightlyCheaperDistantOne(int cheapSlot, int discount, int expectedSlot) {
+        TestGrid grid = GridBuilder.describeFeeder(LIMIT_WATTS)
+                .set(Parameter.EXPECTED_RENT, EXPECTED_RENT)
+                .build();
+        grid.setPrice("feeder", cheapSlot, ENERGY_PRICE - discount);
+        grid.runPriceRounds();
+
+        grid.place("a", buy(1000).withSlots(1, 6));
+
+        assertThat(sumFilledWh(grid, "a", toSlotMillis(expectedSlot))).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
     @CsvSource({"10, SILVER, 1000, false", "20, SILVER, 1000, true", "20, GOLD, 1000, true", "20, GOLD, 7000, false"})
     void orderYieldsASlotOfWhichItCoversLessThanTheDeniedOrder(
             int delayMinutes, ServiceLevel level, long energyWh, boolean expectedToYield) {
