@@ -83,7 +83,10 @@ final class CurveBuilder {
             if (!slots.isEmpty()) {
                 collectDemand(direction, slots);
                 for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-                    publishCurve(Horizon.toRow(slot, direction));
+                    int row = Horizon.toRow(slot, direction);
+                    publishCurve(row);
+                    // Only a pass over the queue finds the orders that a new price admits.
+                    inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
                 }
             }
         }
@@ -278,7 +281,6 @@ final class CurveBuilder {
             book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
         }
         curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
-        inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
     }
 

@@ -23,6 +23,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AllowanceTest {
     @Test
+    void releaseDoesNotHideAnOrderThatANewPriceAdmits() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 40_000, 40_000)
+                .set(Parameter.CURVE_INTERVAL_MILLIS, 1000)
+                .build();
+        grid.place("b", buy(2000).withLevel(ServiceLevel.GOLD).withLimitPrice(TestGrid.ENERGY_PRICE / 2));
+        grid.place("a", buy(1).withPower(3));
+        grid.place("c", buy(5000).withPower(9997));
+        grid.advanceTo(TestGrid.toSlotMillis(1) - TestGrid.MINUTE_MILLIS);
+        grid.runTicks(12);
+        grid.place("d", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(12);
+        // This starts the curve interval, so that the release is reported before the queue is read at the new price.
+        grid.amend("a", buy(1).withPower(3));
+        grid.runTicks(1);
+
+        grid.setPrice("gsp", 1, 0);
+        grid.runTicks(1);
+        grid.amend("a", buy(1).withPower(2));
+        grid.runTicks(12);
+        grid.cancel("c");
+        grid.runTicks(12);
+
+        assertThat(grid.getLastEvent("b").filledWh()).isEqualTo(2000);
+    }
+
+    @Test
     void feederWithLongQueueReportsWhileMarketTimeStandsStill() {
         TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000).build();
         for (int index = 0; index < 30; index++) {
