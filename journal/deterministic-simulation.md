@@ -26,7 +26,7 @@ A patch is a regular expression, so an edit to the patched line fails the test w
 mvn -pl gridmarket-core test -Dtest=FaultSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
 ```
 
-The failing seeds are listed in `gridmarket-core/target/surefire-reports/*-output.txt`. The test suite runs 300.
+The failing seeds are listed in `gridmarket-core/target/surefire-reports/*-output.txt`. The test suite runs 300, and 100 of the harder workload below.
 
 A seed builds a tree of 1 to 9 nodes and 1 to 5 levels on 1 to 4 shards, and runs 400 steps of commands, operator changes,
 loss, duplication, delays of up to 4 s, one- and two-way partitions, clock skew of up to 40 s each way, new terms,
@@ -133,7 +133,7 @@ Each cause has an example in `CurtailmentDeadlockTest` or `NettingTest` that rep
 | 35 | Harder workload | A loan of retained capacity is an excess. It justified a cut in the opposite direction too, which needed the next loan, so a netted pair shrank by a few watts for ever | A market's own excess is a cause only in its own row |
 | 36 | Harder workload | With both directions full, a loan ended the wait, and with it the deadlock. A curtailed part-slot fill then refilled | A deadlock lasts while the allowances exceed both limits together |
 
-The harder workload is an uncommitted variant with at least five nodes, 12% of limits at zero and the rest up to 20 kW.
+The harder workload is `RandomWorkload.Profile.TIGHT`, with at least five nodes, 12% of limits at zero and the rest up to 20 kW.
 
 A parent sees only the range of a child's forecast, not which end is effective. Three designs told it:
 
@@ -155,15 +155,18 @@ Two earlier fixes for bug 35 restricted the loan, not the cut. Both made things 
 On 0b2d36a, all of the fresh seeds 20,000,001 to 20,100,000 passed the tightened check, in one run of 661 s on 13 threads. They
 produced 18.0 million events, 693,370 of them curtailments. At the earlier rate of 5 in 200,000, one such run in twelve would have passed by chance.
 
-With bugs 30 to 36 fixed, 100,000 harder seeds had no safety violation. **Three failed** on progress, and are open:
+With bugs 30 to 36 fixed, the harder seeds 10,000,001 to 10,100,000 had no safety violation, and three **failed** on progress.
 
-| Seed | State |
-|---|---|
-| 10029126 | A netted pair shrinks by about 42 W a turn. The root lends in both directions, and has the only excess, as in bug 35 |
-| 10093490 | An excess of 1.5 kW falls by 3 W a turn. The root has lent those 3 W, and lends no more |
-| 10082043 | 1 W of a cancelled sell waits ahead of the gate, beside 2,514 W of headroom. The cause is unknown |
+| # | Seed | Bug | Fix |
+|---|---|---|---|
+| 37 | 10029126 | A parent reads a floor above the position as a cut still to come. The deadband hid the new position after a small cut, so the parent ordered the cut again, and a netted pair shrank for ever | Report every change of such a position |
+| 38 | 10093490 | Retained capacity was the highest limit minus margin. A pending margin masked a raised limit, and left turns of 3 W | Keep the highest limit and the lowest margin separately |
+| 39 | A wrong guess at bug 38 | A pending limit masked the end of a derating inside the current slot | Keep the effective limits too |
+| 40 | 10082043 | A sell and a buy were both released, behind a queue that kept the curve at capacity. No power changed, so the release kept the top rank and starved a real one | Always send a row whose summary has a release |
+| 41 | 1473 | A later change reported freed headroom without reading the queue, and marked the row as built at the new price. An order that the price admitted stayed out of the curve | Only a pass over the queue records the price |
 
-On the harder workload the rate has therefore not measurably changed since bug 33: it was 4 in 120,000.
+Each has an example that fails without its fix. That caught a false fix for bug 40: rebuilding the row more often made the seed pass only by changing its
+timing. With bugs 37 to 40 fixed, the three seeds and all of 10,030,001 to 10,100,000 passed.
 
 ### Second review of the progress check
 

@@ -42,10 +42,59 @@ never waited in the last slot. Its scarcity therefore stayed low, and the error 
 
 A makes room that only B can use, so together they gain more than their sum. They also gain 0.2 to 0.3 on a first day, and move
 buys by under 0.05. Seeds 511 to 513, which were not used for tuning, went from 97.2, 97.4 and 96.8 to 97.6, 97.8 and 97.1, with a
-change of the rationing rules in between. **The target is still missed**: no combination passed 97.8.
+change of the rationing rules in between. No combination of these passed 97.8.
 
 Two options were not tried. Gold orders are full before their deadline is extended, which leaves 0.2 points of the last slot unused, but an
 amendment promises to keep the fills that fit. Serving young orders last would avoid some cancels, but arrival time must not help.
+
+## The rest of the edges
+
+The first attempts had looked at slots. This time the duals of the optimum priced every fill, and the loss was summed by kind of order.
+The fills of the worst orders then showed three causes.
+
+- **First slot, 0.3 points.** The gate gave all headroom away, down to orders that start 25 minutes into the slot. An order placed a minute
+  later could have covered most of the slot, and got nothing.
+- **Last slot, 0.4 points.** It is full ahead, but half empty after ten minutes, as deadlines pass. The orders that could have used that
+  headroom had completed in the scarce slots by then.
+- **Moved deadlines, 0.15 points.** A later deadline inside the same slot adds a second fill, and the two took twice the headroom.
+
+| Rule | Seed 501 | 502 | Without it, from all four |
+|---|---|---|---|
+| Before | 97.67 | 97.50 | |
+| E alone: a late start gets its first slot at the last review before it starts | 97.95 | 97.76 | 97.98, 97.83 |
+| F alone: an order reserves energy for its last slot | 97.78 | 97.58 | 98.15, 97.91 |
+| G alone: an order's part-slot fills share their headroom | 97.82 | 97.62 | Not run |
+| H: rule A for the first slot too | Not run | Not run | 98.17, 98.10 |
+| E to H | 98.29 | 98.12 | |
+| **E to H, with no reserve for gold** | 98.25 | 98.10 | |
+
+E and F alone are their first versions. Gold's reserve cost the worst 1% of gold buyers up to 1.2 points, since shorter fills hold the start of the slot.
+
+| Rejected | Gain on 501, 502 | Why |
+|---|---|---|
+| Move fills to the last slot when an amendment extends the deadline | 0.07, 0.07 alone; 0.09 with E to H | An amendment promises to keep the fills that fit |
+| Give every level gold's holdback in an uncontested last slot | 0.07, 0.04 with E to H | As C above |
+| Turn a part-slot buy into relief once it starts | 0.02, −0.02 | No gain |
+| Ignore late arrivals in a slot's scarcity | 0.03, 0.01 | No gain |
+| Avoid the next three hours, so that less is delivered before a cancel | −0.07, 0.06 with E to H | No gain |
+| Serve early ends last at the gate too | −1.2, −1.2 with E to H | Their headroom returns, so they displace nothing |
+| Remove B, since F has the same purpose | −0.11, −0.24 with E to H | Both are needed |
+| E on a first day that is expected to be short | 0.3 on that day (502) | It idled headroom on an estimate alone, and failed about 1% of the fault simulation's seeds |
+
+E is an exception to the rule that no headroom idles from the gate on: the headroom waits, but only until the order could first use it. It needs a
+day of history, so the fault simulation never reaches it. `SlotPreferencesTest` covers it.
+
+The first version of G stalled 6 of 9,000 fault seeds. An order raised its lower fill by the free headroom, which took none of it, and stopped.
+
+| Seeds not used for tuning | 601 | 602 | 603 | 604 |
+|---|---|---|---|---|
+| Before | 97.46 | 97.49 | 97.45 | 96.98 |
+| After | 98.03 | 98.12 | 98.05 | 97.67 |
+
+**The target is met narrowly, and missed on one seed of four.** Cancelled orders take 0.8 to 0.9 of the remaining points.
+
+**Wrong guess:** that the rules cost buys 0.2 points on `shortage-5` (98.19 to 98.00, seed 501). The old rules with `deadband_permille=29` give
+97.98, and seeds 502 and 503 moved by −0.01 and +0.06.
 
 ## Rent
 
