@@ -118,3 +118,14 @@ arrives at 15:00 gets afternoon energy that nobody else can use, and that alone 
 
 For sells, the same script limits relief to a buy's energy. That lowers the optimum to 99.0% and 99.2% on two seeds, of which the
 market sells 97.5%. Cancels take another 0.7 to 1.0 point, so 98% of the checker's optimum leaves almost no room.
+
+## After the changes for a deep shortage
+
+The patches apply to [these rules](deep-shortage.md). Means over seeds 530 to 532 of `shortage-20`:
+
+| Variant | % of optimum | Worst 1% | Early minus late | Small minus large feeders that do not bind |
+|---|---|---|---|---|
+| Defaults | 98.6 | 97 / 96 | 0.3 / 0.6 | 0.0 / −0.2 |
+| First come | 88.0 | 0 / 0 | 88 / 85 | −1.1 / −6.0 |
+| Fixed allowances | 92.2 | 85 / 84 | 0.6 / 1.1 | 7.3 / 9.8 |
+| Lottery | 98.3 | 72 / 74 | 4.8 / 6.6 | 0.9 / 0.2 |

@@ -8,6 +8,8 @@ substation with 600 feeders. Earlier parameter sweeps had not helped, so this ti
 Figures are means over tuning seeds 11 to 13 of `shortage-5`, `-20` and `-50`, written in that order. Builds with the same
 rationing differ by up to 1 point in bronze's worst 1%, and by 2 at 50%.
 
+Bronze's gain and pace were later [replaced](deep-shortage.md).
+
 ## What hindsight can do
 
 `studies/allocation_bounds.py` keeps each level's energy per feeder and slot, and shares it as equally as possible.
