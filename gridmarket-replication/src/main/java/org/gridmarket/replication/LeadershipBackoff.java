@@ -1,10 +1,12 @@
 package org.gridmarket.replication;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The period for which a replica that was a slow leader declines leadership transfers. It restarts whenever the replica
- * falls behind as a follower, and doubles if the replica is soon a slow leader again. It is thread-safe.
+ * The period for which a node that was a slow leader declines leadership transfers, in all its groups. It restarts whenever
+ * one of its followers falls behind, and doubles if the node is soon a slow leader again. It is thread-safe.
  */
 final class LeadershipBackoff {
     private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -13,10 +15,11 @@ final class LeadershipBackoff {
     /** Longer than a healthy follower defers and batches its entries. */
     private static final long MAX_FOLLOWER_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private record Deadline(long index, long nanos) {}
+
+    private final Map<String, Deadline> deadlinesByGroupId = new HashMap<>();
     private long durationNanos;
     private long startNanos;
-    private long dueIndex;
-    private long dueNanos;
 
     synchronized void start(long nowNanos) {
         if (!isActive(nowNanos)) {
@@ -24,16 +27,16 @@ final class LeadershipBackoff {
             durationNanos = isRepeat ? Math.min(2 * durationNanos, MAX_DURATION_NANOS) : MIN_DURATION_NANOS;
         }
         startNanos = nowNanos;
-        dueNanos = nowNanos;
+        deadlinesByGroupId.clear();
     }
 
-    synchronized void recordFollowerProgress(long completedIndex, long commitIndex, long nowNanos) {
-        if (isActive(nowNanos) && nowNanos - dueNanos >= 0) {
-            if (completedIndex < dueIndex) {
+    synchronized void recordFollowerProgress(String groupId, long completedIndex, long commitIndex, long nowNanos) {
+        Deadline deadline = deadlinesByGroupId.getOrDefault(groupId, new Deadline(0, nowNanos));
+        if (isActive(nowNanos) && nowNanos - deadline.nanos() >= 0) {
+            if (completedIndex < deadline.index()) {
                 startNanos = nowNanos;
             }
-            dueIndex = commitIndex;
-            dueNanos = nowNanos + MAX_FOLLOWER_LAG_NANOS;
+            deadlinesByGroupId.put(groupId, new Deadline(commitIndex, nowNanos + MAX_FOLLOWER_LAG_NANOS));
         }
     }
 

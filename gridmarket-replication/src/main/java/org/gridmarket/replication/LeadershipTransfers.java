@@ -3,8 +3,10 @@ package org.gridmarket.replication;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +36,8 @@ final class LeadershipTransfers {
     private final StateMachineDriver<?> driver;
     private final PeerProber prober;
     private final SlowLeaderDetector detector;
-    private final LeadershipBackoff backoff = new LeadershipBackoff();
+    private final LeadershipBackoff backoff;
+    private final Map<String, ProbeReport> reportsByFollowerId = new HashMap<>();
     private final Set<String> probedFollowerIds = new HashSet<>();
 
     LeadershipTransfers(
@@ -42,13 +45,15 @@ final class LeadershipTransfers {
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachineDriver<?> driver,
-            Duration maxLeaderLag) {
+            Duration maxLeaderLag,
+            LeadershipBackoff backoff) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
         this.driver = driver;
         this.prober = new PeerProber(context.transport(), context.groupId());
         this.detector = new SlowLeaderDetector(maxLeaderLag);
+        this.backoff = backoff;
     }
 
     void startChecks() {
@@ -107,8 +112,10 @@ final class LeadershipTransfers {
         Progress progress = getProgress();
         if (!node.isLeader(false)) {
             driver.reportEndedTerm();
-            backoff.recordFollowerProgress(progress.completedIndex(), endpoint.getLeaderCommitIndex(), nowNanos);
+            backoff.recordFollowerProgress(
+                    context.groupId(), progress.completedIndex(), endpoint.getLeaderCommitIndex(), nowNanos);
         } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
+            reportsByFollowerId.forEach(this::compareWithFollower);
             endpoint.listFollowerIds().forEach(this::probeFollower);
         }
     }
@@ -120,11 +127,19 @@ final class LeadershipTransfers {
                             (report, error) -> {
                                 probedFollowerIds.remove(followerId);
                                 if (error == null) {
-                                    compareWithFollower(followerId, report);
+                                    recordReport(followerId, report);
                                 }
                             },
                             endpoint.getExecutor());
         }
+    }
+
+    private void recordReport(String followerId, ProbeReport report) {
+        Progress follower =
+                new Progress(Math.min(report.getLastLogIndex(), report.getAppliedIndex()), report.getApplyNanos());
+        detector.recordFollower(followerId, follower, getProgress(), System.nanoTime());
+        reportsByFollowerId.put(followerId, report);
+        compareWithFollower(followerId, report);
     }
 
     private void compareWithFollower(String followerId, ProbeReport report) {
@@ -133,26 +148,32 @@ final class LeadershipTransfers {
             return;
         }
         long nowNanos = System.nanoTime();
-        Progress follower =
-                new Progress(Math.min(report.getLastLogIndex(), report.getAppliedIndex()), report.getApplyNanos());
         Progress leader = getProgress();
         if (hasMuchLongerBacklog(report)) {
             endpoint.requestCampaign(followerId, term);
-        } else if (detector.recordFollower(followerId, follower, report.getInLeadershipBackoff(), leader, nowNanos)
+        } else if (detector.isFollowerMuchFaster(followerId, report.getInLeadershipBackoff(), leader, nowNanos)
                 && isCaughtUp(report, node.getLastLogIndex())
                 && canFollowersElect()) {
             LOG.warn(
-                    "Transferring group {} to {}, which is much faster. It has completed index {}, and this leader {}",
+                    "Transferring group {} to {}, which is much faster. It reported index {}, and this leader is at {}",
                     context.groupId(),
                     followerId,
-                    follower.completedIndex(),
+                    report.getAppliedIndex(),
                     leader.completedIndex());
             backoff.start(nowNanos);
-            // The library refuses a transfer until the term's first entry, or a change of membership, is applied.
-            if (!startTransfer(followerId).isOk()) {
-                endpoint.requestCampaign(followerId, term);
-            }
+            forceTransfer(followerId, term);
         }
+    }
+
+    /**
+     * The library refuses a transfer until the term's first entry is applied, and on a slow node its round trips can outlast
+     * its timeout. A direct request therefore follows, late enough for the entries in flight to reach the successor first.
+     */
+    private void forceTransfer(String followerId, long term) {
+        startTransfer(followerId);
+        endpoint.getExecutor()
+                .schedule(
+                        () -> endpoint.requestCampaign(followerId, term), CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** A slow disk can delay this replica's vote past every election timeout, which would leave the group with no leader. */

@@ -47,7 +47,12 @@ final class RaftNode<C> {
     private final SnapshotOffer snapshotOffer;
     private final LeadershipTransfers transfers;
 
-    RaftNode(ReplicaContext context, ReplicationOptions options, RejoinGate gate, StateMachine<C> stateMachine) {
+    RaftNode(
+            ReplicaContext context,
+            ReplicationOptions options,
+            RejoinGate gate,
+            StateMachine<C> stateMachine,
+            LeadershipBackoff backoff) {
         this.context = context;
         this.gate = gate;
         this.stateMachine = stateMachine;
@@ -57,7 +62,7 @@ final class RaftNode<C> {
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
-        this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag());
+        this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */

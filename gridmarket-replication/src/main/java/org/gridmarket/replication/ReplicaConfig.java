@@ -14,4 +14,5 @@ record ReplicaConfig<C>(
         StateMachine<C> stateMachine,
         NodeTransport transport,
         ReplicationOptions options,
-        Executor workers) {}
+        Executor workers,
+        LeadershipBackoff backoff) {}

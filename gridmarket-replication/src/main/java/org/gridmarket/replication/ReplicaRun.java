@@ -212,7 +212,7 @@ final class ReplicaRun<C> {
         prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
         waitingFor = "its snapshot to load";
         RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
-        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine());
+        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine(), config.backoff());
         try {
             raftNode.start();
             node = raftNode;

@@ -31,6 +31,7 @@ public final class ReplicationHost implements AutoCloseable {
     private final NodeTransport transport;
     private final ReplicationOptions options;
     private final Map<String, Replica<?>> replicas = new ConcurrentHashMap<>();
+    private final LeadershipBackoff backoff = new LeadershipBackoff();
     private final Semaphore peerReadPermits = new Semaphore(MAX_CONCURRENT_PEER_READS);
     /** Bounded by {@link #peerReadPermits} plus a few snapshot tasks for each replica. It has no threads when idle. */
     private final ExecutorService workers =
@@ -73,7 +74,7 @@ public final class ReplicationHost implements AutoCloseable {
             throw new IllegalStateException("cannot open group " + groupId + ": the host is closed");
         }
         ReplicaConfig<C> config =
-                new ReplicaConfig<>(groupId, directory, memberHint, stateMachine, transport, options, workers);
+                new ReplicaConfig<>(groupId, directory, memberHint, stateMachine, transport, options, workers, backoff);
         Replica<C> replica = new Replica<>(config, closed -> replicas.remove(groupId, closed));
         if (replicas.putIfAbsent(groupId, replica) != null) {
             throw new IllegalStateException("group " + groupId + " is already open");

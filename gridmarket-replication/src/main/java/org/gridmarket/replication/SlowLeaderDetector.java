@@ -48,44 +48,55 @@ final class SlowLeaderDetector {
 
     /** Records a periodic sample of the leader, and returns whether it is slow enough to ask the followers for theirs. */
     boolean recordLeader(Progress leader, long lastIndex, long nowNanos) {
-        boolean isSuspect =
-                leader.completedIndex() < previousLastIndex || isSaturated(previous, leader, nowNanos - previousNanos);
+        long elapsedNanos = nowNanos - previousNanos;
+        // A late sample means that the whole process is short of CPU.
+        boolean isSuspect = leader.completedIndex() < previousLastIndex
+                || elapsedNanos > maxLagNanos / 2
+                || isSaturated(previous, leader, elapsedNanos);
         previous = leader;
         previousLastIndex = lastIndex;
         previousNanos = nowNanos;
         return isSuspect;
     }
 
-    /**
-     * Records a follower's report, and returns whether that follower should lead.
-     *
-     * @param leader read after the report arrived, so that a pause of the leader's process is not taken for lag
-     */
-    boolean recordFollower(String followerId, Progress follower, boolean isInBackoff, Progress leader, long nowNanos) {
+    /** Records a follower's report, together with the leader's progress at its arrival. */
+    void recordFollower(String followerId, Progress follower, Progress leader, long nowNanos) {
+        getComparisons(followerId, nowNanos).put(nowNanos, new Comparison(leader, follower));
+    }
+
+    /** Returns whether the follower should lead. It needs no new report, which a slow leader takes long to get. */
+    boolean isFollowerMuchFaster(String followerId, boolean isInBackoff, Progress leader, long nowNanos) {
+        NavigableMap<Long, Comparison> comparisons = getComparisons(followerId, nowNanos);
+        long windowNanos = isInBackoff ? BACKOFF_WINDOW_FACTOR * maxLagNanos : maxLagNanos;
+        Map.Entry<Long, Comparison> lagStart = comparisons.floorEntry(nowNanos - windowNanos);
+        if (lagStart == null) {
+            return false;
+        }
+        if (lagStart.getValue().follower().completedIndex() > leader.completedIndex()) {
+            return true;
+        }
+        Map.Entry<Long, Comparison> end = comparisons.lastEntry();
+        Map.Entry<Long, Comparison> start = comparisons.floorEntry(end.getKey() - SATURATION_WINDOW * windowNanos);
+        return start != null
+                && isSaturated(start.getValue().leader(), end.getValue().leader(), end.getKey() - start.getKey())
+                && hasMuchShorterApplyTime(start.getValue(), end.getValue());
+    }
+
+    /** Drops the comparisons that are older than every window. */
+    private NavigableMap<Long, Comparison> getComparisons(String followerId, long nowNanos) {
         NavigableMap<Long, Comparison> comparisons =
                 comparisonsByFollowerId.computeIfAbsent(followerId, id -> new TreeMap<>());
         comparisons
                 .headMap(nowNanos - (SATURATION_WINDOW + 1) * BACKOFF_WINDOW_FACTOR * maxLagNanos)
                 .clear();
-        Comparison latest = new Comparison(leader, follower);
-        comparisons.put(nowNanos, latest);
-
-        long windowNanos = isInBackoff ? BACKOFF_WINDOW_FACTOR * maxLagNanos : maxLagNanos;
-        Map.Entry<Long, Comparison> lagStart = comparisons.floorEntry(nowNanos - windowNanos);
-        if (lagStart != null && lagStart.getValue().follower().completedIndex() > leader.completedIndex()) {
-            return true;
-        }
-        Map.Entry<Long, Comparison> start = comparisons.floorEntry(nowNanos - SATURATION_WINDOW * windowNanos);
-        return start != null
-                && isSaturated(start.getValue().leader(), leader, nowNanos - start.getKey())
-                && isFollowerMuchFaster(start.getValue(), latest);
+        return comparisons;
     }
 
     private static boolean isSaturated(Progress start, Progress end, long elapsedNanos) {
         return end.applyNanos() - start.applyNanos() >= SATURATED_UTILIZATION * elapsedNanos;
     }
 
-    private static boolean isFollowerMuchFaster(Comparison start, Comparison end) {
+    private static boolean hasMuchShorterApplyTime(Comparison start, Comparison end) {
         long leaderNanos = end.leader().applyNanos() - start.leader().applyNanos();
         // Negative if the follower has restarted.
         long followerNanos = end.follower().applyNanos() - start.follower().applyNanos();

@@ -209,7 +209,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public void onLeaderStart(long term) {
         stopLeading();
-        if (!context.termination().isDone()) {
+        // A slow apply thread can reach this event long after the term has ended.
+        if (!context.termination().isDone() && term >= context.storage().getTerm()) {
             context.runOrFail(() -> stateMachine.onLeaderStart(term));
             leaderTerm = term;
             leading = true;

@@ -47,7 +47,8 @@ class FailedWriteElectionTest {
                     context,
                     TestCluster.OPTIONS,
                     new RejoinGate(LogPosition.EMPTY, storage::getLastPosition),
-                    new ListStateMachine(directory.resolve("history")));
+                    new ListStateMachine(directory.resolve("history")),
+                    new LeadershipBackoff());
             CompletableFuture<ByteString> vote;
             // The log's monitor delays the write until both queries wait behind it.
             synchronized (storage.log()) {

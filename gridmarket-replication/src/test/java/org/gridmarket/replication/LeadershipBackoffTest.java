@@ -30,7 +30,7 @@ class LeadershipBackoffTest {
         backoff.start(SECONDS.toNanos(nowSeconds));
         for (; backoff.isActive(SECONDS.toNanos(nowSeconds)); nowSeconds++) {
             long completedIndex = nowSeconds - startSeconds <= stallSeconds ? startSeconds : nowSeconds - 1;
-            backoff.recordFollowerProgress(completedIndex, nowSeconds, SECONDS.toNanos(nowSeconds));
+            backoff.recordFollowerProgress("group", completedIndex, nowSeconds, SECONDS.toNanos(nowSeconds));
         }
         return nowSeconds - startSeconds;
     }

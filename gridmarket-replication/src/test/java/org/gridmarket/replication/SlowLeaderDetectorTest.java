@@ -86,7 +86,8 @@ class SlowLeaderDetectorTest {
         SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
         for (long millis = 0; millis < 20_000; millis += 100) {
             long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
-            if (detector.recordFollower("b", follower.apply(millis), isInBackoff, leader.apply(millis), nanos)) {
+            detector.recordFollower("b", follower.apply(millis), leader.apply(millis), nanos);
+            if (detector.isFollowerMuchFaster("b", isInBackoff, leader.apply(millis), nanos)) {
                 return Optional.of(millis);
             }
         }
@@ -94,7 +95,7 @@ class SlowLeaderDetectorTest {
     }
 
     @Test
-    void requestsReportsOnlyForLaggingOrSaturatedLeader() {
+    void requestsReportsOnlyForLaggingSaturatedOrLateLeader() {
         SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
 
         assertThat(detector.recordLeader(createProgress(4, 30), 5, 100_000_000)).isFalse();
@@ -103,6 +104,8 @@ class SlowLeaderDetectorTest {
         assertThat(detector.recordLeader(createProgress(9, 60), 15, 300_000_000))
                 .isTrue();
         assertThat(detector.recordLeader(createProgress(19, 150), 20, 400_000_000))
+                .isTrue();
+        assertThat(detector.recordLeader(createProgress(20, 150), 20, 700_000_000))
                 .isTrue();
     }
 }
