@@ -24,7 +24,7 @@ final class SlowLeaderDetector {
     private static final int SATURATION_WINDOW = 3;
 
     /** Multiplies both windows for a follower that was recently a slow leader itself. */
-    private static final int BACKOFF_WINDOW_FACTOR = 5;
+    private static final int BACKOFF_WINDOW_FACTOR = 2;
 
     private final long maxLagNanos;
     private final Map<String, NavigableMap<Long, Comparison>> comparisonsByFollowerId = new HashMap<>();

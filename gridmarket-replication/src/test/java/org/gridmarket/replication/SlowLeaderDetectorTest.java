@@ -39,7 +39,7 @@ class SlowLeaderDetectorTest {
 
     @Test
     void waitsLongerForFollowerInBackoff() {
-        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, true)).hasValue(2300L);
+        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, true)).hasValue(1100L);
     }
 
     @Test
