@@ -23,6 +23,6 @@ compilers 23%, class loading 15%, the copy with its TLS about 20%, and decoding 
 |---|---|---|
 | Reading the node's key without Bouncy Castle, which Netty loaded from signed jars | 777 classes, and 0.7 s of the profile. End to end it is within the noise: 17.5, 18.3 and 18.2 s before, 18.4, 12.8 and 13.4 s after, and the difference is the heap's | Kept |
 | A class data archive | 1.5 s of an empty node's 4.3 | Rejected. It takes 12 s of a core to create, and JDK 17 does not renew it after an upgrade |
-| Not touching the heap | At most the first phase; the node needs about 0.9 GiB before it is ready anyway | Rejected without a run. The page faults would fall into collections, while clients wait. During a start, the other two replicas serve them |
+| Not touching the heap, alternated with touching it | Ready in 13.0, 10.9 and 13.2 s, against 19.7, 18.7 and 15.9 s | Rejected. The page faults fall into collections. The last one in the next 35 s took 259, 234 and 241 ms, against 36, 49 and 31 ms. Clients wait for those, whereas during a start the other two replicas serve them |
 
 The largest part therefore remains.
