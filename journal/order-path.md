@@ -281,3 +281,92 @@ Past its capacity, a cell is unfair: the slowest node's own shard waits for seco
 | 135,000/s | 210, 84, 129 | 96, 62, 72 | 149, 124, 125 | 149, 126, 124 |
 
 At 120,000/s, `7492a19` had a p99 of 1,622, 578 and 13,107 ms in runs of this length, alternating with 100, 96 and 103 ms at `ec21dcb`.
+
+## Why virtual machines were still twice as slow
+
+Pinned cores reached 50,000 commands/s each, and virtual machines 23,500. The processors are the same model. The main difference is not virtualization, but neighbours:
+with the other cores of the local machine busy, its pinned nodes were as slow as virtual machines. Points of a core at 72,000/s, with a million devices:
+
+| Part | Three virtual machines | Three pinned cores of a busy machine |
+|---|---|---|
+| Applying entries | 45, 50, 54 | 51, 53, 53 |
+| The event loop | 6 to 7 | 7 |
+| The log's thread | 4 | 4 |
+| The compiler, after two minutes | 2 | 3 |
+| The JVM's other threads | 6 to 7 | 7 |
+| The tunnel | 7 | None |
+| The kernel's workers | 3 | Not counted; they can use other cores |
+| Steal | 1.5, 3.7, 7.0 | Not measured |
+
+On a quiet machine, a whole pinned node took 84 to 93 points at 150,000/s: 5.9 µs a command, against 10.3 µs here. The tunnel, the kernel's workers and steal then take
+another 11 to 17 points of a virtual machine. The likely way in which neighbours hurt is the shared third-level cache; these machines have no performance counters to prove it.
+
+| Dependent reads | Three virtual machines, ns | The busy local machine, ns |
+|---|---|---|
+| 512 KiB | 6, 6, 5 | 14 |
+| As many lines, each on its own 4 KiB page, inside huge pages | 36, 43, 35 | 60 |
+| 4 MiB | 122, 18, 188 | 181 |
+| 512 MiB | 195, 184, 257 | 317 |
+
+The machine that kept 4 MiB in its cache was 62% busy in a later run, and the other two 78% and 86%. The second row suggests that the host maps the guest's huge pages with small ones.
+
+These are not causes: collections take 0.4 points, TLS 0.5, and interpreted or first-tier code 0.7% of the JVM's samples. Huge pages cover the whole heap.
+
+### One batch for each entry
+
+A client sent three batches for each entry. A leader above 50% CPU now asks for one, and a tick joins the next entry. Settings switched every 6 s at 72,000/s.
+CPU is that of the event loop, the log, Raft, the sequencer, responses, the tunnel and the kernel's workers. Latency is that of the median second.
+
+| Setting | Packets received a second | CPU of each node, points | p50, p99, ms |
+|---|---|---|---|
+| A batch every 10 ms | 282 | 21.9, 16.0, 22.3 | 36, 64 |
+| **One batch for each entry of 32 ms** | 211 | 18.4, 13.8, 19.4 | 37, 65 |
+| One for each entry of 37 ms | 214 | 17.8, 14.2, 18.6 | 42, 72 |
+| In another run, 32 ms without the allowance for lateness | 208 | | 36, 73 |
+| The same at 44 ms | 226 | | 51, 117 |
+
+[Half the interval](#gains-one-by-one) had cost 7 to 27 ms, because commands waited in the client and again in the leader. With the whole interval, the entry leaves as the batch arrives.
+That first failed after each late batch, whose successor counted as early; the leader now allows for the lateness. Several clients of one shard are not in phase, so on a saturated
+node theirs can wait 22 ms longer than before. The benchmark has one client for each shard, and does not measure that.
+
+On quiet pinned cores, alternating `6bc4450` with `7f8a30f`, which also has the quotes and buffers described below and in [the memory journal](node-memory.md). Each rate ran for 20 s:
+
+| | Before | After |
+|---|---|---|
+| CPU of three nodes, s of 180 | 167, 159, 151 | 150, 150, 140 |
+| p99 at 135,000/s, ms | 105, 57, 54 | 57, 60, 55 |
+| At 150,000/s | 97, 60, 80 | 65, 67, 65 |
+| At 165,000/s | 74, 125, 62 | 69, 64, 58 |
+| Oldest quote, ms | 591, 585, 570 | 331, 337, 338 |
+
+On virtual machines, with the markets' changes of that time too, the rate rose in steps of 30 s. At `54b033c`, the cell of the runs above had a p99 of 63, 61, 72, 79 and 78 ms
+from 78,000 to 114,000/s, with a followers' lag of 146 entries after 105,000/s and of 30 at the end. At `8785d29`, two other cells failed their first step, 90,000/s, with a p99 of 688 and 379 ms.
+They saturated near 100,000/s, with 6 to 9 points of steal. Their load hosts had only two cores, but the servers had no idle time. 50,000 per core is not met.
+
+Those two cells also took a herd from 10,000 to 100,000/s, with 50 s of warm-up. Its p99 was 926 and 247 ms with one batch for each entry, and 1,057 and 157 ms with a batch every 10 ms.
+Ten minutes earlier, after two minutes of load, the first cell had 136 ms. Only that run is near the 100 ms of the twelve-machine herds.
+
+### Attempts that were not kept
+
+| Attempt | Result |
+|---|---|
+| A preallocated log with direct, synchronous writes | In a probe with 70 writes a second, 1.4, 0.8 and -0.7 points less than appending |
+| Direct I/O for 10 MB/s of history | In a probe, 1.3, -0.1 and 1.1 points |
+| `SCHED_IDLE` for followers, snapshots and the compiler | p99 70 ms against 75, with the same CPU. It needs native code |
+| Followers that take turns, so as not to evict each other's state | 4.0, 0.2 and 0.3 points, and p99 68 ms against 75. One stalled replica would stall the other |
+| The parallel collector, which copies depth first | 0.99 of the CPU per command, in [paired runs](command-cost.md#paired-runs) of the markets alone |
+| JDK 25 with compact headers | 1.02, or 1.03 with the parallel collector |
+| A 16 MiB young generation | 0.97, but [a small one fills the old generation](node-memory.md#the-heaps-size) |
+| No huge pages | 1.21, 1.20 and 1.00 in three periods |
+
+## Quote age and the slot boundary
+
+Quotes went out on every second tick, so a client's quote was 540 ms old without any stall, and a pause of 537 ms at the slot boundary took it past 1 s. They now go out on every
+tick, which costs about 0.4 points.
+
+Three replicas closing their slots at once were the suspect for that pause, but followers yield to the leader. The leader runs the code first, so it loads the classes and interprets it: its
+entry took 141 to 198 ms with 72 to 97 ms of CPU, and a follower's 28 to 50 ms of CPU. Two fifths of the leader's time went into encoding the settlement with generated builders and
+`BigInteger.toString`. That now uses the event encoder's compiled writer. The rest is the markets' own close, and the next tick, which runs deoptimized code.
+
+At 10,000/s, p99 in the boundary's second was 195 and 215 ms before, with a million orders. With the new encoder it was 205 ms at the end of the 26-minute run, with about 1.8 million orders.
+With the markets' shorter close too (`8785d29`), it was 129 ms with a million. The machines differ, so the encoder's own gain is not measured.

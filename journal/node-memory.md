@@ -1,0 +1,40 @@
+# A node's memory outside the markets
+
+## Problem
+
+With a million devices and one order each, a node had 555 bytes per device against a target of 500: 441 in the markets, 97 of other heap and 17 of direct buffers.
+Its resident size was 2,340 bytes per device.
+
+## Where it was
+
+The Raft log and history indexes were the suspects. A heap dump, attributed by the shortest path from a root, showed that they hold at most 3 MB.
+
+| Part | MB | Change |
+|---|---|---|
+| Unreachable `int` arrays | 55 to 80 | The serial collector leaves up to 5% of the old generation as filler, and `GC.class_histogram` counts it. `MarkSweepDeadRatio=0` |
+| The snapshot encoder's buffers, at the size of the largest substation | 20, after the first snapshots | Freed after each snapshot |
+| Direct buffers: Netty's pool, gRPC's own pool, and the JDK's buffers for each thread | 13 to 18 | 7 to 9, with one pool of 1 MiB chunks and a limit for each thread. Measured only together |
+| Bouncy Castle's signed manifest and provider, which Netty loaded to read a key | 5 | A node no longer loads it |
+| Raft's recycled buffers | 2 | Not recycled |
+| Jar indexes, classes, ring buffers, routing, quote subscriptions | About 18 | None |
+
+Most of the excess was therefore an error of measurement. An [earlier histogram](order-path.md#what-did-not-help) took the filler for the markets' arrays.
+
+At `8785d29`, three virtual machines with a million devices, 1,000 commands/s and seed 11100 each had 460 MB of live heap and 7 to 9 MB of direct buffers:
+**467 to 469 bytes per device**. The JVM's code, classes and stacks are another 130 MB, whatever the number of devices.
+
+## The heap's size
+
+One run each, on cells of one-core virtual machines with a million devices. The two 26-minute runs were on different machines; they cross a slot boundary, and their books nearly double.
+
+| Load | Heap, young generation | Resident, MiB | Median young pause, ms | Full collections on each node | p99, p99.9, maximum, ms | Oldest quote, ms |
+|---|---|---|---|---|---|---|
+| 10,000/s for 26 minutes | **2 GiB, 512 MiB** | 2,226 | 21 to 25 | 0 | 38, 54, 222 | 487 |
+| | 1 GiB, 128 MiB | 1,197 | 12 to 15 | 2 or 3, of 169 to 296 ms | 38, 65, 528 | 731 |
+| 72,000/s for 110 s | **2 GiB, 512 MiB**, [alternating three intervals](order-path.md#one-batch-for-each-entry) | 2,228 | 17 to 23 | 0 | 72, 107, 207 | 365 |
+| | 1 GiB, 128 MiB | 1,198 | 9 to 15 | 1 or 2, of 169 to 325 ms | 108, 492, 745 | 859 |
+
+One node with 768 MiB and a 48 MiB young generation was 983 MiB resident, and had four full collections in its first two minutes at 10,000/s.
+
+The default stays at 2 GiB. Half of it meets the targets at the daily peak, but misses a p99 of 100 ms at a rate that the default sustains, and a dedicated machine has no
+other use for the memory. The default only postpones a full collection: after 26 minutes, one node's old generation was nearly full.
