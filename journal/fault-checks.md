@@ -247,3 +247,35 @@ is unchanged: it still starts a fault as soon as each feeder has decided one new
 The planted missing rejoin gate failed the check, but as `RECOVERY`, so the script counted a miss. The shard had rewritten its history
 past the client's position, which then lay inside a record and not beyond the end. That now counts as lost data too. Three
 more runs all showed a stale read first, so none has exercised the new case.
+
+## Where seed 1013's wait was
+
+The run used UTC, so each fill's time splits its command's wait. These are the medians, in ms, of the commands answered in one second.
+The kill came at 9.9 s.
+
+| Second of the load | Lines that the checker recorded | Due until sent | Sent until stamped by the leader | Stamped until the answer was recorded |
+|---|---|---|---|---|
+| 1 | 330 | 469 | 193 | 1,322 |
+| 5 | 3,447 | 2,663 | 53 | 2,505 |
+| 9 | 7,858 | 2,734 | 65 | 3,122 |
+| 12 | 12,658 | 75 | 38 | 543 |
+| 14 | 7,883 | 20 | 34 | 113 |
+
+Half of the wait passed before the client library had the command. A leader stamps commands only while fewer than eight entries are
+unapplied, so stamps within 65 ms show that the shards kept up. The backlog was in the checker, which formats, compresses and checks
+every observation under one lock, on a JVM that was still cold. The earlier guess, cold nodes, was wrong.
+
+The first fault now waits for one second in which every feeder decides and no command has waited 1 s. The limit and the measurement are unchanged.
+
+## Review of the damaged leader's test and the zero-filled history
+
+The reviewer was a model that had written neither change.
+
+| Change | Finding |
+|---|---|
+| `RecoveryTest` waits for the damaged leader to stop (`08353f4`) | As strict, and that race loses nothing. With 300 ms inserted before the stop, 10 of 10 runs of the old sequence ended in a quarantine with every value on all three replicas: the leader had first sent its entries to the third. That order now has its own test |
+| The code under that test | **Could lose acknowledged entries.** A second `reportCorruption`, while the replica waited, reset the end of its damaged log to zero. It then quarantined the only copy. A new test reproduced this. The end now survives later reports |
+| The audit compares past zero-filled bytes (`fe60d87`) | Stricter after the zeros, where it had checked nothing. **Weaker** at them: one zeroed byte in unsynced history passed, where 32 were needed before. Zeros must now reach the end of a 512-byte sector or of the file, as those of a lost write do. This has not met a real power loss |
+
+`FailoverTest.leaderKeepsItsLogWhileAFollowerInstallsASnapshot` failed once meanwhile. The isolated follower ended with the whole log and no
+snapshot, so the install that the test awaits never came. It did not recur in 150 repetitions, and the cause is not known.
