@@ -129,3 +129,23 @@ The patches apply to [these rules](deep-shortage.md). Means over seeds 530 to 53
 | First come | 88.0 | 0 / 0 | 88 / 85 | −1.1 / −6.0 |
 | Fixed allowances | 92.2 | 85 / 84 | 0.6 / 1.1 | 7.3 / 9.8 |
 | Lottery | 98.3 | 72 / 74 | 4.8 / 6.6 | 0.9 / 0.2 |
+
+## A scenario from another generator
+
+All tuning had used the project's generators. A 40-line generator written from the file formats alone, with 1,400 devices on 24 feeders, found two faults.
+
+**The cold start ended too early.** That scenario publishes supply at midnight, and its first order comes in the afternoon. The feeders had therefore seen
+the night without a shortage, and let every order book it in full. A feeder now observes nothing before its first order.
+
+| First day, % of the optimum | Before | After |
+|---|---|---|
+| Buys, a small shortage | 86.7 | 97.1 |
+| Buys, just enough headroom | 95.2 | 100 |
+| Sells | 91.2 | 98.2 |
+
+The next eight hours also stay unknown unless they are short, or one heat pump's order at 00:30 would have the same effect. That costs 0.1 points over five days.
+Fortnights from this generator reached 98.2%, 99.1% and 98.8% before the change.
+
+**One event could list an interval twice.** A fill on top of a pending release had the same end, so once both had begun, their releases were two rows with the
+same interval. `check_run.py` reports that as a duplicate: twice in 190,000 rows of heavy amending. Adding the rows was rejected, because two roundings
+can exceed 1 Wh. The upper fill now ends a second earlier, and the audit checks for such rows.

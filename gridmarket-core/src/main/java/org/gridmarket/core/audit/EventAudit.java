@@ -157,6 +157,12 @@ public final class EventAudit {
                     event,
                     "changes " + durationMillis + " ms from " + Instant.ofEpochMilli(startMillis));
         }
+        if (index > 0
+                && event.getChangeKind(index - 1) == event.getChangeKind(index)
+                && event.getChangeStartMillis(index - 1) == startMillis
+                && event.getChangeEndMillis(index - 1) == event.getChangeEndMillis(index)) {
+            report(Check.SCHEDULE, event, "changes the interval from " + Instant.ofEpochMilli(startMillis) + " twice");
+        }
         long powerWatts = event.getChangePowerWatts(index);
         long energyWh = event.getChangeEnergyWh(index);
         if (Math.abs(powerWatts * durationMillis - energyWh * MILLIS_PER_HOUR) > MILLIS_PER_HOUR) {

@@ -188,7 +188,7 @@ public final class Feeder implements Allocator {
         closer.expireOrders(endSecond);
         for (Direction direction : Direction.BOTH) {
             book.shortages.updateContention(Horizon.toRow(0, direction));
-            if (book.boundary.isOpen(Horizon.toRow(1, direction))) {
+            if (book.boundary.isOpen(Horizon.toRow(1, direction)) && book.orders.hasHadOrders()) {
                 book.shortages.recordOccurrence(Horizon.toRow(1, direction));
             }
         }

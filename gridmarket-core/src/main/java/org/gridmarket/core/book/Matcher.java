@@ -218,11 +218,14 @@ final class Matcher {
     private void splitAtFills(int slot, long start, long end) {
         segments.reset(slot);
         long gapStart = start;
+        long gapEnd = end;
         for (int fill = schedule.findFirstEndingAfter(start);
                 fill < schedule.size() && schedule.getStart(fill) < end;
                 fill++) {
             if (schedule.givesRelief(fill) && isOutside(fill, start, end)) {
-                // Its release may wait until the slot ends, so further power goes on top of it.
+                // Its release may wait until the slot ends, so further power goes on top of it. That ends a second
+                // earlier, or the two would become indistinguishable in an event once both have begun.
+                gapEnd = Math.min(end, schedule.getEnd(fill) - 1);
                 continue;
             }
             if (gapStart < schedule.getStart(fill)) {
@@ -233,8 +236,8 @@ final class Matcher {
             }
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
         }
-        if (gapStart < end) {
-            segments.add(gapStart, end, 0);
+        if (gapStart < gapEnd) {
+            segments.add(gapStart, gapEnd, 0);
         }
     }
 

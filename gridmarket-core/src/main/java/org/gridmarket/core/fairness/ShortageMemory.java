@@ -3,6 +3,7 @@ package org.gridmarket.core.fairness;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
@@ -26,6 +27,9 @@ public final class ShortageMemory {
 
     /** A lower scarcity counts as none. */
     private static final int MIN_SCARCITY_PERCENT = 10;
+
+    /** The hours after a feeder's first order lack the orders that would have come earlier, so their slots stay unknown. */
+    private static final int WARM_UP_SECONDS = 8 * Units.SECONDS_PER_HOUR;
 
     private final Horizon horizon;
     private final DeviceTable devices;
@@ -55,6 +59,7 @@ public final class ShortageMemory {
         deniedPercents = new byte[unobservedRowCount];
         contentionPercents = new byte[unobservedRowCount];
         Arrays.fill(scarcityPercents, UNKNOWN_SCARCITY);
+        unobservedRowCount += WARM_UP_SECONDS / horizon.getSlotSeconds() * Horizon.ROWS_PER_SLOT;
     }
 
     /** Maps a row of the horizon, or of the day before it, to its row of the day. */
@@ -63,7 +68,7 @@ public final class ShortageMemory {
         return Math.floorMod(firstSlot * Horizon.ROWS_PER_SLOT + row, scarcityPercents.length);
     }
 
-    /** Returns whether the feeder has traded for less than a day. */
+    /** Returns whether the feeder has yet to observe a whole day. */
     boolean isCold() {
         return unobservedRowCount > 0;
     }
@@ -99,7 +104,9 @@ public final class ShortageMemory {
     public void recordOccurrence(int row) {
         int dayRow = toDayRow(row);
         deniedPercents[dayRow] = 0;
-        setScarcity(dayRow, scarcityPercents[dayRow] * DAILY_RETENTION_PERCENT / 100);
+        if (unobservedRowCount <= scarcityPercents.length) {
+            setScarcity(dayRow, scarcityPercents[dayRow] * DAILY_RETENTION_PERCENT / 100);
+        }
         unobservedRowCount = Math.max(0, unobservedRowCount - 1);
     }
 

@@ -229,6 +229,10 @@ public final class OrderTable {
         return orders.getRowCount();
     }
 
+    public boolean hasHadOrders() {
+        return getRowCount() > 0;
+    }
+
     public int getLiveCount() {
         return liveCount;
     }

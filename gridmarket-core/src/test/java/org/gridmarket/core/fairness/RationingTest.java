@@ -248,6 +248,24 @@ class RationingTest {
         assertThat(grid.place("a", PROBE.withLevel(level)).filledWh()).isEqualTo(expectedFilledWh);
     }
 
+    /** The probe's slot of the day has passed once without a shortage, before any order or soon after the first. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void slotsWithoutDemandDoNotEndTheColdStart(boolean hasEarlyOrder) {
+        TestGrid grid = GridBuilder.describeFeeder(20_000)
+                .useDefaultPolicy()
+                .setSuppliedHours(30)
+                .build();
+        if (hasEarlyOrder) {
+            grid.place("b", buy(100));
+        }
+        grid.advanceTo(toSlotMillis(47));
+
+        assertThat(grid.place("a", PROBE.withSlots(52, 52).withLevel(ServiceLevel.BRONZE))
+                        .filledWh())
+                .isZero();
+    }
+
     @Test
     void minimumAdvanceShareFallsWithTheLevelShortfall() {
         ScarceFeeder feeder = new ScarceFeeder(ScarceFeeder.Population.IDENTICAL_SILVER);

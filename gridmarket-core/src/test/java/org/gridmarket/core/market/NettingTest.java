@@ -101,6 +101,20 @@ class NettingTest {
     }
 
     @Test
+    void overlappingFillsAreReleasedAsDistinctIntervals() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        grid.place("a", sell(2000));
+        grid.place("b", buy(7000).withPower(14_000));
+        grid.amend("a", sell(9000).withWindow(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS, toSlotMillis(2)));
+        grid.advanceTo(toSlotMillis(1) + 20 * TestGrid.MINUTE_MILLIS);
+
+        grid.cancel("b");
+
+        assertThat(grid.cancel("a").pendingReleaseWh()).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
     void orderTakesMorePowerOnTopOfFillThatCannotBeReleased() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
         grid.place("a", sell(2000));
@@ -109,13 +123,13 @@ class NettingTest {
 
         assertThat(grid.amend("a", sell(9000).withWindow(middleMillis, toSlotMillis(2))))
                 .extracting(RecordedEvent::filledWh, RecordedEvent::pendingReleaseWh)
-                .containsExactly(3500L, 2000L);
-        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(14_000 - 10_000);
+                .containsExactly(3498L, 2000L);
+        assertThat(grid.getNode("feeder").getFlowWatts(middleMillis)).isEqualTo(14_000 - 10_000);
 
         assertThat(grid.amend("a", sell(9000).withPower(6000)))
                 .extracting(RecordedEvent::filledWh, RecordedEvent::pendingReleaseWh)
-                .containsExactly(2500L, 0L);
-        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(14_000 - 6000);
+                .containsExactly(2499L, 0L);
+        assertThat(grid.getNode("feeder").getFlowWatts(middleMillis)).isEqualTo(14_000 - 6000);
         grid.finishAudit();
     }
 

@@ -115,6 +115,8 @@ final class ReferenceFeeder {
                 if (isInWindow(fill, order)) {
                     addEmptyFill(deviceId, order.side(), slot, second, Math.min(endSecond, fill.startSecond));
                     second = Math.max(second, fill.endSecond);
+                } else if (fill.slot == slot) {
+                    endSecond = Math.min(endSecond, slot.endSecond - 1);
                 }
             }
             addEmptyFill(deviceId, order.side(), slot, second, endSecond);
