@@ -59,14 +59,40 @@ The cost is more lag, and so a slower failover just after a herd. A sustained ov
 That herd was then within capacity, so the check that it must be refused was wrong. The script now requires a refusal in at least one
 case, and its highest rate rose from 24,000 to 32,000. This change has had no independent review.
 
-## Not solved
+## Fixed rates
 
 The next run **failed**: 320,000 commands/s reached a p99 of 2,007 ms with no refusal. The generator sent up to 158 ms late. It is not known
 where the rest of the wait was; a shard that decides 131,072 commands in about a second would again leave the excess in the client.
 
 The window is now 512 batches, which exceeds a shard's queue even when batches are half full. That cause is unconfirmed: in the next run the same herd was
-within capacity, with a p99 of 264 ms. A herd of 640,000/s did get retry-after, but its backlog outlasted the run. Both runs failed; docs/failure-scenarios.md has
+within capacity, with a p99 of 264 ms. A herd of 640,000/s did get retry-after, but its backlog outlasted the run. Both runs failed; the next section has
 their figures. On earlier builds, 240,000/s got 13,764 refusals and was normal after 7 s, and 70,000/s on one core got 3,707, had a quote 1,085 ms old and was not normal in 30 s.
 
 The generator retries every command, so recovery within 10 s is possible only for a herd under about twice the capacity. Fixed rates cannot stay in that range on
 machines of different speeds. The scenario should measure the capacity first.
+
+## Sizing the herd from the capacity
+
+The last runs with fixed rates had these failures:
+
+| Server cores | Herd, commands/s | Normal after, s | Oldest quote, ms | Retained heap, MiB |
+|---|---|---|---|---|
+| 3 | 640,000 | **Not in 30** | 846 | **577** |
+| 1 | 45,000, twice | **22**, **not in 30** | 788, **1,002** | 263, 334 |
+
+A wait without a refusal can be the load generator's. At 360,000/s, p99 reached 5.3 and 3.3 s (seeds 1101 and 1104) and no shard refused anything. In the second run
+the generator's three cores were measured, and were 98% busy. The script now takes as capacity only a rate at which shards refuse, and then judges one herd of 1.4 times that.
+The limits are the same, and every judged herd must get retry-after.
+
+| Seed | Server cores | Capacity | Normal after, s | Oldest quote, ms | Result |
+|---|---|---|---|---|---|
+| 1105 | 1 | 88,559 | **Not in 30** | 989 | **Failed** |
+| 1106 | 3, without the optimizing compiler | 239,813 | 6 | 805 | Passed |
+| 1114 | The same, with quotes on every tick | 211,939 | 6 | 568 | Passed |
+| 1117 | 3, with default options | 312,512 | 10 | 594 | Passed at the limit. The generator sent up to 4.7 s late |
+
+On one core, every second before the herd already had a p99 over 100 ms, so that case is no longer a default. It would have failed anyway: its backlog
+took 13 s, because the herd was decided at only 67,000/s. Admission was not changed.
+
+Capacity here is a burst rate. Leaders use the CPU that their nodes' followers need, and in seeds 1106 and 1114 those were still 957 and 763 entries behind 30 s after the herd.
+A failover in that time waits for those entries, and was not measured. The followers also hold them in the heap, which is the likely cause of the 577 MiB.

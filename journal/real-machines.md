@@ -104,7 +104,7 @@ The second run was shorter, and its audit had `-Xmx16g` on a host with 32 GiB.
 Two minutes into the 30-minute run, all three replicas on one machine took 0.5 to 8 s for single entries, for 20 s. The cause is not known: no collection ran,
 the kernel logged nothing, and the machine's steal time over the run, 35 s, was within the others' 18 to 44 s. Its peers' appends timed out now and then,
 but no election followed, and its own shard's commands waited up to 19.9 s. That one event set the run's p99.9 and its oldest quote. A killed node costs
-1.3 s, so a slow one is 15 times worse. A leader that hands over when its apply delay stays far above its followers' was not built, and the run was not repeated.
+1.3 s, so a slow one is 15 times worse. Such a leader now [transfers its leadership](slow-leader.md).
 
 The gate no longer delays any command by 200 ms. At the slot boundary, single entries took up to 1.2 s on replicas that share a core, and commands up to 537 ms.
 

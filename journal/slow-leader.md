@@ -1,0 +1,56 @@
+# Replacing a slow leader
+
+## Problem
+
+A machine that took up to 8 s per entry [kept its shard for 20 s](real-machines.md#a-slow-leader-keeps-its-shard). Raft looks only at
+heartbeats, and those continued. [docs/replication.md](../docs/replication.md#slow-leaders) has the resulting rules.
+
+## Options
+
+The rejected ones were ruled out by argument.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is slow? | Slower than a follower, on the same entries | A fixed limit on latency, which would move every shard at a slot boundary or in a herd |
+| Which measure? | Lag in time, and the share of time spent applying | Lag in entries: a leader has at most 16 in flight, and sizes them to its own speed |
+| Who decides? | The leader, which sends no extra message while it is healthy | The followers. Each append would have to carry the leader's progress, and both would campaign at once |
+| When do clients learn? | When the node stores a later term | At `onLeaderStop`, which waits behind those 16 entries |
+| When may it lead again? | After a backoff that lasts while it lags as a follower | The balancer's test of 16 entries, which are 4 s on an idle shard |
+
+## Slow disks
+
+The existing `slow_disk` delays only fsync, which a leader does not need in order to commit. The new `slow_writes` also blocks the apply thread, in its history write.
+
+| Seed | Build | Faults | Worst wait under `slow_writes` | Result |
+|---|---|---|---|---|
+| 1103 | First version | 6 of `slow_writes` | 0.86 s | Passed |
+| 1108 | First version | All 31 kinds, with the options of seed 1013 | 0.82 s | Passed. Only the three slow disks caused transfers |
+| 1113 | One backoff per node, and a direct request to campaign | 24 slow disks | 2.26 s | **Failed** |
+| 1113 | That request 100 ms later | The same | 2.33 s | **Failed** |
+| 1113 | Final | The same | 1.20 s | Passed |
+| 1115 | Final | 31 of all kinds, with `--moves --tls` | 0.91 s | Passed |
+
+The first guess at the failure, that the successor campaigned before it had the last entry, was wrong: elections took under 100 ms. The faults had
+put every node in backoff, and such a follower had to be ahead for five times as long. The factor is now two.
+
+## A starved core
+
+`bench` ran 15,000 commands/s on three pinned cores. For 20 s, 20 busy loops shared one node's core, each started with `setsid`. Without
+that, 30 loops had almost no effect (seed 1107), probably because Linux scheduled them as one group.
+
+| Build | Seed | Longest wait, s | Oldest quote, s |
+|---|---|---|---|
+| Transfers off, with a huge `maxLeaderLagMillis` | 1109 | 19.1 | 11.3 |
+| First version | 1109 | 3.7 | 3.4 |
+| A late check counts as suspect, and the decision needs no second report | 1110 | 4.7 | 4.4 |
+| The same | 1111 | 2.5 | 2.1 |
+| Also a direct request to campaign | 1112 | 3.2 | 3.0 |
+| Final | 1116 | 4.4 | 3.7 |
+
+These single runs show no gain from the later steps. They address two defects: in seed 1109 the balancer returned the control shard to the slow node, and in
+seed 1110 the library's transfer timed out twice.
+
+**The target of about 1 s is missed here.** Detection took 2.3 to 2.7 s in every run, because the detector is starved too. Followers that decide
+would not have that delay, and are the next thing to try.
+
+The six herds of seeds 1105, 1106 and 1114, all beyond capacity, caused no transfer.
