@@ -146,6 +146,15 @@ the night without a shortage, and let every order book it in full. A feeder now 
 The next eight hours also stay unknown unless they are short, or one heat pump's order at 00:30 would have the same effect. That costs 0.1 points over five days.
 Fortnights from this generator reached 98.2%, 99.1% and 98.8% before the change.
 
+**The cold start never began for large orders.** It assumed 11.7 kWh for each vehicle. On its first day, each review now scales a feeder's estimate by
+its live orders. Supply cost on `ample` stayed at 2.1 to 3.7% (seeds 501 to 503).
+
+| Mean order, kWh | First day before, % of the optimum | After |
+|---|---|---|
+| 26, with base load | 88.0 | 98.4 |
+| 33 | 87.2 | 97.9 |
+| 41 | 85.3 | 96.8 |
+
 **One event could list an interval twice.** A fill on top of a pending release had the same end, so once both had begun, their releases were two rows with the
 same interval. `check_run.py` reports that as a duplicate: twice in 190,000 rows of heavy amending. Adding the rows was rejected, because two roundings
 can exceed 1 Wh. The upper fill now ends a second earlier, and the audit checks for such rows.

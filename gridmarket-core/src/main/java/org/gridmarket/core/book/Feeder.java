@@ -146,6 +146,9 @@ public final class Feeder implements Allocator {
     @Override
     public void review() {
         continueSlotClose();
+        if (book.shortages.isCold()) {
+            enrolment.estimateDemand();
+        }
         book.rationing.refreshOutlook();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));

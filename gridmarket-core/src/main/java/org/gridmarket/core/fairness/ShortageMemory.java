@@ -69,7 +69,7 @@ public final class ShortageMemory {
     }
 
     /** Returns whether the feeder has yet to observe a whole day. */
-    boolean isCold() {
+    public boolean isCold() {
         return unobservedRowCount > 0;
     }
 

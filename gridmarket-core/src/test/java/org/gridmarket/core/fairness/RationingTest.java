@@ -248,6 +248,17 @@ class RationingTest {
         assertThat(grid.place("a", PROBE.withLevel(level)).filledWh()).isEqualTo(expectedFilledWh);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000, 5000", "900000, 0"})
+    void ordersAboveTypicalDemandStartTheColdStart(long otherEnergyWh, long expectedFilledWh) {
+        TestGrid grid = GridBuilder.describeFeeder(150_000).useDefaultPolicy().build();
+        grid.place("b", buy(otherEnergyWh).withPower(100_000).withSlots(5, 23));
+        grid.advanceTo(toSlotMillis(1));
+
+        assertThat(grid.place("a", PROBE.withLevel(ServiceLevel.BRONZE)).filledWh())
+                .isEqualTo(expectedFilledWh);
+    }
+
     /** The probe's slot of the day has passed once without a shortage, before any order or soon after the first. */
     @ParameterizedTest
     @CsvSource({"false", "true"})
