@@ -19,6 +19,9 @@ class FailoverTest extends ClusterFixture {
         cluster.waitFor(
                 () -> cluster.getNode("c").stateMachine().applyPermission.getNumberOfDependents() > 0);
         cluster.isolateNode("c");
+        // Until then the leader keeps its log and its pending requests for c, which would need no snapshot.
+        cluster.waitFor(() ->
+                cluster.getStatus(cluster.commitValues(1)).unresponsiveMembers().contains("c"));
         commitUntilCompacted("a", "b");
         cluster.reconnectNode("c");
         cluster.waitFor(() -> cluster.getStatus("c").waitingFor().startsWith("a snapshot"));
