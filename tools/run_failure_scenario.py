@@ -130,37 +130,46 @@ def run_herd(options: argparse.Namespace, name: str, rate: int, core_count: int,
 def compute_herd_throughput(result: Any) -> int:
     """Returns the mean decisions/s in the herd, after its first second."""
     seconds = range(HERD_START_SECOND + 1, HERD_END_SECOND)
-    counts = [entry["decisionsReceived"] for entry in result["timeSeries"] if entry["second"] in seconds]
+    counts: list[int] = [entry["decisionsReceived"] for entry in result["timeSeries"] if entry["second"] in seconds]
     return sum(counts) // len(counts)
 
 
-def measure_capacity(options: argparse.Namespace, core_count: int) -> int:
+def list_exceeded_limits(result: Any) -> list[str]:
+    """Checks memory and quote age, whose limits hold at any rate."""
+    memory_mib, heap_mib = result["peakMemoryMib"], result["retainedHeapMib"]
+    checks = {
+        f"a node used {memory_mib} MiB": 0 < memory_mib <= MAX_NODE_MEMORY_MIB,
+        f"a node retained {heap_mib} MiB of heap": heap_mib <= MAX_RETAINED_HEAP_MIB,
+        f"a quote was {result['maxQuoteAgeMillis']} ms old": result["maxQuoteAgeMillis"] < MAX_QUOTE_AGE_MILLIS,
+    }
+    return [message for message, passed in checks.items() if not passed]
+
+
+def measure_capacity(options: argparse.Namespace, core_count: int, failures: list[str]) -> int:
     """Doubles a herd until it gets retry-after, and returns the decisions/s in that herd."""
     for run_index in range(MAX_CALIBRATION_RUNS):
         rate = CALIBRATION_RATES[core_count] << run_index
         result = run_herd(options, "calibration", rate, core_count, HERD_END_SECOND)
+        failures += [f"{core_count}-core herd from {rate}/s: {message}" for message in list_exceeded_limits(result)]
         if result["overloadRefusals"]:
             return compute_herd_throughput(result)
     raise RuntimeError(f"{HERD_FACTOR * rate} commands/s got no retry-after; the load generator may need more cores")
 
 
 def measure_herd(options: argparse.Namespace, core_count: int, failures: list[str]) -> Row:
-    capacity = measure_capacity(options, core_count)
+    capacity = measure_capacity(options, core_count, failures)
     rate = round(capacity * HERD_TO_CAPACITY_RATIO / HERD_FACTOR)
     result = run_herd(options, "herd", rate, core_count, duration_seconds=50)
     p99_millis = {entry["second"]: entry["p99Millis"] for entry in result["timeSeries"]}
     herd_p99_millis = max(p99_millis[second] for second in range(HERD_START_SECOND, HERD_END_SECOND))
     later_millis = [millis for second, millis in sorted(p99_millis.items()) if second >= HERD_END_SECOND]
     recovery_seconds = count_recovery_seconds(later_millis)
-    memory_mib, heap_mib = result["peakMemoryMib"], result["retainedHeapMib"]
-    checks = {
-        f"latency was normal after {recovery_seconds} s": recovery_seconds <= MAX_RECOVERY_SECONDS,
-        f"a node used {memory_mib} MiB": 0 < memory_mib <= MAX_NODE_MEMORY_MIB,
-        f"a node retained {heap_mib} MiB of heap": heap_mib <= MAX_RETAINED_HEAP_MIB,
-        f"a quote was {result['maxQuoteAgeMillis']} ms old": result["maxQuoteAgeMillis"] < MAX_QUOTE_AGE_MILLIS,
-        "no attempt got retry-after": result["overloadRefusals"] > 0,
-    }
-    failures += [f"{core_count}-core herd: {message}" for message, passed in checks.items() if not passed]
+    messages = list_exceeded_limits(result)
+    if recovery_seconds > MAX_RECOVERY_SECONDS:
+        messages.append(f"latency was normal after {recovery_seconds} s")
+    if not result["overloadRefusals"]:
+        messages.append("no attempt got retry-after")
+    failures += [f"{core_count}-core herd: {message}" for message in messages]
     return {
         "Server cores": str(core_count),
         "Capacity, commands/s": f"{capacity:,}",
@@ -173,8 +182,8 @@ def measure_herd(options: argparse.Namespace, core_count: int, failures: list[st
         "Worst p99 after that, ms": f"{max(later_millis[recovery_seconds:], default=0):,.0f}",
         "Oldest quote at a client, ms": str(result["maxQuoteAgeMillis"]),
         "Oldest executed quote, ms": str(result["maxExecutedQuoteAgeMillis"]),
-        "Peak node memory, MiB": str(memory_mib),
-        "Retained heap, MiB": str(heap_mib),
+        "Peak node memory, MiB": str(result["peakMemoryMib"]),
+        "Retained heap, MiB": str(result["retainedHeapMib"]),
     }
 
 
