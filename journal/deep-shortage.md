@@ -103,3 +103,19 @@ The worst homes at 50% are now of two kinds.
 
 `studies/allocation_bounds.py` gives a hindsight bound of 96.6 to 98.3 for silver, and of 97.3, 90.4, 96.9 and 86.3 for bronze on seeds 530,
 531, 532 and 535. It keeps each level's energy per feeder and slot.
+
+## Fresh seeds
+
+Means over seeds 911 to 913. "After" is commit `0664e91`, which also has later changes to part slots and the cold start.
+
+| | Before | After |
+|---|---|---|
+| Worst 1% at 5% | 96.6 / 92.2 | 97.5 / 96.2 |
+| At 20% | 95.7 / 94.9 | 97.4 / 96.9 |
+| At 50% | 83.5 / 84.4 | 93.9 / 91.7 |
+| With 600 feeders | 93.9 / 93.4 | 95.5 / 94.1 |
+| Largest gap between early and late | 1.7 / 3.6 | 1.6 / 2.3 |
+| Largest gap between small and large feeders that do not bind | 0.3 / 1.9 | 0.4 / 0.5 |
+
+Tuning for 600 feeders used three cuts of 120 from one seed, which gave bronze 95.5. That was too small a sample: the full case still
+misses, and its worst bronze homes have not been traced.
