@@ -328,3 +328,29 @@ Run E. It had no overload refusal. Over the whole run p99 was 315 ms, p99.9 3.3 
 | One HTTPS command at a time, 500 times, through a node that had served none | VM, idle | p50 19 ms, p99 40 ms |
 
 The time until a restarted node has applied its whole log and leads again was not measured, except that it was under five minutes.
+
+## Pinned cores at `f7ebe69`
+
+The three rates ran at once on separate cores. Each cell is p99 in ms, with `followerLagEntries` in brackets.
+
+| Wait for the host, core-seconds | 45,000/s per core | 50,000/s | 55,000/s |
+|---|---|---|---|
+| 0.4 | **72 (25)** | **90 (51)** | 116 (183) |
+| 2.7 | **80 (13)** | **94 (45)** | 93 (289) |
+| 38 | **86 (74)** | 118 (466) | 5,308 (826) |
+| 127 | 133 (424) | 4,751 (670) | 9,568 (860) |
+| 317 | 5,177 (685) | 11,600 (768) | 23,462 (805) |
+| 424 | 9,437 (758) | 16,515 (923) | Unfinished after 200 s |
+
+## Beside etcd at the tag `baseline`
+
+Local and otherwise idle, three runs of 15 s. etcd 3.4.16 has no TLS here, and takes 100 puts per transaction.
+
+| System | Offered per second | Completed per second | p99, ms |
+|---|---|---|---|
+| `tools/etcd_benchmark.py --rate R` | 15,000 | 14,844 to 15,598 | 60, 102, 131 |
+| | 24,000 | 23,099 to 24,223 | 191, 303, 601 |
+| | 36,000 | 27,223 to 29,875 | 3,098, 3,866, 4,738 |
+| `bench --tls --devices 100000 --rate R`, at the tag `baseline` | 10,000 | 9,946 to 10,012 | 70, 82, 118 |
+| | 30,000 | 26,841 to 29,837 | 123, 207, 6,095 |
+| | 60,000 | 37,535 to 52,317 | 8,651, 17,433, 17,695 |
