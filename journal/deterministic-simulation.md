@@ -169,9 +169,7 @@ Each has an example that fails without its fix. That caught a false fix for bug 
 timing. With bugs 37 to 40 fixed, the three seeds and all of 10,030,001 to 10,100,000 passed.
 
 With bug 41 fixed, 50,000 harder and 20,000 standard seeds from 30,000,001 passed. On 1f24a4f, the harder seeds 40,000,001 to 40,100,000 had no
-safety violation, and **40052034 failed** on progress. It is open, and the check appears to be at fault. By its effective forecasts, the root has no
-capacity in either direction, so no step is safe. `NodeModel` nevertheless credits 4.9 kW of generation from a pending forecast of a feeder that has no
-effective one yet. That is lenient in the safety check, but in the progress check it demands a turn. The check was left unchanged.
+safety violation, and **40052034 failed** on progress. The [check was wrong](fault-checks.md#tight-seed-40052034).
 
 ### Second review of the progress check
 

@@ -189,7 +189,7 @@ Each run has 60 faults on seven nodes. Seeds 401 to 407 shared their cores with 
 | 401 | `d9a25a1` | | 45 | **Failed** `RECOVERY` |
 | 402 to 407 | `d9a25a1` | Three with `--moves`, two with `--tls`, one with `--clock-speed 1` | 360 | Passed |
 | 401, 411 to 414, 416 | `1e9b129`, with the fix and the herd | Two with `--moves`, two with `--tls`, one with `--clock-speed 1` | 360 | Passed |
-| 417 to 419, 421 to 426 | `dc927e7` | [As listed](../docs/promises.md#faults) | 540 | Passed |
+| 417 to 419, 421 to 426 | `dc927e7` | Various | 540 | Passed |
 
 In seed 401 a backup started while `overlapping` left the other cell without a leader. It gave up after 10 s, although it would
 have retried a restarted source for five minutes. It now waits as long for a leader, which `ClusterBackupTest` checks.
@@ -236,8 +236,16 @@ Reading the changes to replication, storage and the price round found no defect.
 
 ## Seeds 1001 to 1013
 
-Each seed ran once, with [687 faults](../docs/promises.md#faults) in all. Seeds 1001 to 1009 had 5.6 million decisions, 10,087 curtailments,
+Each seed ran once, with 687 faults in all. Seeds 1001 to 1009 had 5.6 million decisions, 10,087 curtailments,
 402 moves, 883 attempts to copy a follower's snapshot and 20,085 expiry checks. Every promise had assertions. `FAILOVER` had the fewest, 12.
+
+| Commit | Faults per run | Seeds and their options |
+|---|---|---|
+| `0b2d36a` | 63 | 1001; 1002 `--moves --tls`; 1003 `--retention-seconds 20` |
+| `7938627` | 63 | 1004 `--tls --clock-speed 1`; 1005 `--moves`; 1006 `--tls --retention-seconds 20` |
+| `b00fb1b` | 63 | 1007; 1008 `--moves --retention-seconds 20`; 1009 `--clock-speed 1` |
+| `dd91f55` | 30 | 1010 `--nodes 4 --rate 6000` |
+| `65f4756` | 30 | 1011; 1012 `--moves --tls`; 1013 `--clock-speed 1 --retention-seconds 20` |
 
 Seed 1013 **failed** `FAILOVER` with 5.95 s, and passed every other check. The kill was its first fault, 10 s into the load, and the
 shard had a new leader after 1.23 s. In the second before the kill, the median wait was already 5.9 s and the worst 7.0 s. Three clusters had
@@ -278,4 +286,53 @@ The reviewer was a model that had written neither change.
 | The audit compares past zero-filled bytes (`fe60d87`) | Stricter after the zeros, where it had checked nothing. **Weaker** at them: one zeroed byte in unsynced history passed, where 32 were needed before. Zeros must now reach the end of a 512-byte sector or of the file, as those of a lost write do. This has not met a real power loss |
 
 `FailoverTest.leaderKeepsItsLogWhileAFollowerInstallsASnapshot` failed once meanwhile. The isolated follower ended with the whole log and no
-snapshot, so the install that the test awaits never came. It did not recur in 150 repetitions, and the cause is not known.
+snapshot, so the install that the test awaits never came. It did not recur in 150 repetitions. The test now waits until the leader has marked that follower unresponsive.
+
+## Seeds 1201 to 1211
+
+Each seed ran once, and [all passed](../docs/promises.md#faults): 686 faults, 500 of them on the final build, with 6.7 million decisions and
+10,781 curtailments. Every promise had assertions; `CUT_OFF_TRADING` had 22 and `FAILOVER` 24. The core's simulation ran on the same cores
+at the lowest priority, and seeds 50,000,001 to 50,050,000 passed in both profiles.
+
+In seed 1211, at a load average over 50, two faults that left a majority passed 2 s: `block_leader_input` and `empty_disks_in_turn`. `FAILOVER` does not judge those kinds.
+One `slow_writes` with `--moves` took 7.85 s, while the other cell had no majority for 7.79 s.
+
+## Tight seed 40052034
+
+A derating stayed pending with 3,218 W netted across the root. By its effective settings, the root could import −2,209 W and export −1,235 W, so no step was safe.
+The model said 2,670 W, because it credited 4,879 W of generation from a new feeder's *second* pending forecast. Only the first has no older value to stay within,
+as the model's own comment said. It now stops after the first. Two planted bugs compared the models on tight seeds 1 to 1,500:
+
+| Bug | Seeds that failed before | Now |
+|---|---|---|
+| No retained capacity | 2, on progress | The same 2 |
+| A new feeder's later forecasts replace the first at once | 0 | 15, on `FLOW_WITHIN_LIMITS` |
+
+## Review of the changes from `1b6416f` to `bb8e7fd`
+
+The reviewer was a model that had written none of them. The changed tests that are not listed gained assertions, or followed an interface.
+
+| Change | Finding |
+|---|---|
+| The herd is 1.4 times a measured capacity | Right for the recovery time, which a larger backlog cannot meet. **Weaker** for memory and quote age: the larger calibration herds were not judged, and one of that size had retained 577 MiB. They are now |
+| Three nodes on one core are no longer a default herd | **Weaker**. That case still fails, as the manual says |
+| The first fault waits for a warm-up | As strict for every fault. No fault now meets the first seconds of the load |
+| `RationingTest` replaces two tests of bronze ranks | Follows a changed rule. Bronze must still rank below equal silver, and a served ratio replaces the lower bound on its rank |
+| `ReferenceFeeder` counts only an order's highest part-slot fill; `NettingTest` expects 2 Wh less | Follow changed rules. `NodeModel` still sums the events' power at every instant, so an overlap would show |
+| `ShardServicesTest` expects quotes on every tick | Stricter |
+| The audit's zeros and duplicate intervals | Stricter |
+| `FailoverTest` waits for the leader to miss its follower; `RecoveryTest` has helpers | Setup only. The assertions are the same |
+| `ScriptedCluster` finds no device in a stale read | As strict for the linearizable fallback. The client's own tests never see a stale read succeed |
+| `etcd_benchmark.py` counts failures | Its percentiles omit them, which favours etcd |
+
+The herding scenario ran once afterwards, with seed 1220, and **failed**: no attempt got retry-after. The calibration measured 264,651 commands/s
+with its generator up to 10 s late. The nodes then decided 318,688, so the herd was 1.16 times the capacity. Its p99 of 2,056 ms would have needed a retry-after
+under the old rule too. Admission sees only the shard's queue, and where the other second passed is not known.
+
+Reading the product's changes found no defect:
+
+| Code | Why it holds |
+|---|---|
+| Move ids | The highest id stays on a market until a higher one replaces it, and no market is removed. A forced recovery skips 2³² versions, more than the ids that it can lose. Each planner in a batch sees the earlier ones' changes |
+| `LeadershipTransfers` | It only starts ordinary elections, so a wrong decision costs time and no data |
+| `onTermEnd` | It stops a leader only of that term or an earlier one, and once. Replies still follow commit. Summaries and signals that go unsent count as lost messages. Only `slow_writes` exercises the server's side of it |
