@@ -66,7 +66,7 @@ The control shard's leader now commits all routes and ends in batches, and the n
 start several moves, so a move's id is no longer a version. `fault-check --moves --tls --seed 8301` then passed, with 15 faults of six kinds and 37 moves.
 
 For 99 shards with the speeds of the eight measured cells, the plan has 58 to 73 moves of about 250,000 devices in 5 to 7 rounds. It takes the worst
-cell from 1.57 to 1.75 times its share down to 1.04. **That plan was not run on 99 nodes.**
+cell from 1.57 to 1.75 times its share down to 1.04. [One run on 99 machines](real-machines.md#rebalancing-99-machines) followed.
 
 ## What failed
 

@@ -67,10 +67,77 @@ the long wait is that each loss came before the previous replica could vote agai
 - Preallocated log segments. Overwriting with fdatasync took 45 µs of CPU against 115 µs for appending, which would save 1% of a core.
 - Giving the leader's apply thread priority over the two followers' on the same core.
 
+## After the third round of optimization
+
+Commit `b7155aa` unless stated; `9559577` differs only in a feeder's expected demand on its first day. [Performance](../docs/performance.md) has the commands,
+the thirty minutes and the probes. The data was on the plain virtual disk. No run had an undecided command. The run with the headroom probes counted
+930 violations, and the 20 examples that it kept all name the probe's devices. The other runs had none.
+
+### Five cells
+
+Each entry is the offered rate in thousands, the p99 in ms, and the followers' lag in entries. An asterisk marks refusals. The seed is 12010 + 100 × round + cell.
+Round 1 had 70 s of warm-up at 60,000/s and steps of 30 s. Round 2 had 80 s at about 80% of its first rate, and steps of 40 s.
+
+| Round, cell | Step 1 | Step 2 | Step 3 | Step 4 | Step 5 | Step 6 |
+|---|---|---|---|---|---|---|
+| 1, 0 | 63: 82, 280 | 72: 80, 187 | 81: 95, 357 | 90: 1,040, 572 | 102: 21,234, 1,070\* | 114: 27,394, 1,269\* |
+| 1, 1 | 63: 83, 125 | 72: 77, 39 | 81: 106, 415 | 90: 5,374, 750\* | 102: 10,289, 959\* | 114: 22,413, 1,174\* |
+| 1, 2 | 63: 117, 220 | 72: 211, 342 | 81: 565, 521 | 90: 13,369, 876\* | 102: 26,477, 1,304\* | 114: 41,943, 1,524\* |
+| 1, 3 | 63: 113, 1,545 | 72: 489, 1,868 | 81: 831, 1,950 | 90: 627, 2,121 | 102: 9,765, 2,291\* | 114: 17,302, 2,794\* |
+| 1, 4 | 63: 92, 174 | 72: 97, 425 | 81: 92, 450 | 90: 2,933, 702\* | 102: 9,372, 825\* | 114: 1,065, 884\* |
+| 2, 0 | 54: 78, 15 | 63: 78, 38 | 72: 84, 147 | 81: 94, 468 | 90: 3,916, 860\* | |
+| 2, 1 | 54: 74, 11 | 63: 83, 21 | 72: 79, 87 | 81: 100, 382 | 90: 6,849, 790\* | |
+| 2, 2 | 36: 83, 38 | 45: 147, 18 | 54: 157, 240 | 63: 144, 362 | 72: 408, 648 | |
+| 2, 3 | 45: 86, 34 | 54: 141, 714 | 63: 129, 995 | 72: 79, 1,374 | 81: 86, 1,913 | |
+| 2, 4 | 54: 73, 69 | 63: 80, 94 | 72: 90, 395 | 81: 705, 521 | 90: 840, 459 | |
+
+Round 1 started too high: every cell lagged by over 100 entries after its first step. By mistake, another deployment also listed cell 4's hosts as its peers in that round.
+
+The median fell from 23,500 to 21,000 per core, on other machines. To separate the machines from the code, `ec21dcb` then ran for 60 s at each cell's first failed rate,
+with round 2's seeds. It was much worse on four cells, and passed on cell 2. Its 60 s of warm-up were at the full rate, which is harder, so this shows no gain either.
+
+| Cell 0 | Cell 1 | Cell 2 | Cell 3 | Cell 4 |
+|---|---|---|---|---|
+| 72: 1,565, 786\* | 81: 8,454, 1,116\* | 45: 77, 48 | 54: 1,245, 938\* | 72: 2,851, 1,040\* |
+
+### A regression in p99
+
+Five runs in this order on the same 12 machines, with four six-core load hosts.
+
+| Commit | Seed | p50 and p99 at 40,000/s, ms | p50, p99 and maximum in the herd, ms | Transfers from slow leaders |
+|---|---|---|---|---|
+| `b7155aa` | 12102 | 24, 56 | 54, 131, 236 | 1 |
+| `ec21dcb` | 12102 | 21, 44 | 54, 116, 247 | |
+| `b7155aa`, with a forced full collection in the warm-up and native memory tracking on one cell | 12202 | 23, 53 | 53, 175, 291 | 1 |
+| `9559577` | 12302 | 23, 50 | 59, 177, 242 | 2 |
+| `ec21dcb` | 12302 | 21, 39 | 52, 104, 156 | |
+
+Every new run has a worse p99 than both old ones. The commits between them were not bisected. Candidates are quotes on every tick, client pacing,
+the shorter interval between a saturated node's entries, the leaders' progress requests and the markets' new rules. All four transfers came while the book
+filled, and none in a herd. The p99 of a second [on cells with two-core load hosts](order-path.md#one-batch-for-each-entry) did not recur.
+
+### Rebalancing 99 machines
+
+At `9559577` and 900,000/s, the cells' busiest machines were 50 to 98% busy before the first rebalance, and 58 to 91% after it. The worst second during the moves
+had a p99 of 1.7 s. The second rebalance ended 7 s before the first step. Capacity rose from 1.4 to 1.53 million/s, but the earlier search tried nothing between 1.4 and 1.6,
+and these machines had no run without rebalancing. Its gain is therefore not established. Over half of the rise from 60 to 74% comes from the slower median cell.
+
+p99 alternated by the second: about 75 ms in odd seconds and 110 ms in even ones at 1.53 million/s, and 80 and 120 ms at 1.665 million/s. Some work with a period of 2 s
+sets the tail, and it was not identified. Slow leaders made 16 transfers: seven around the book's filling, seven during or just after the moves, and two at 1.8 million/s.
+
 ## After the second round of optimization
 
-Commit `ec21dcb`. [Performance](../docs/performance.md) has the commands and the headline figures, and [the order path](order-path.md) has the changes.
+Commit `ec21dcb`. [The order path](order-path.md) has the changes.
 The deployments ran side by side on separate virtual machines, with their data on the plain virtual disk, except in the power-loss runs.
+
+| Measure | Seeds | Result |
+|---|---|---|
+| Thirty minutes on 12 machines | 9101 | p99 41 ms, p99.9 293 ms, maximum 19.9 s, oldest quote 9.2 s |
+| Herd on 12 | 9102, 9202, 9302 | p99 100, 95 and 100 ms, and 38 to 39 ms before it |
+| One of 12 lost | The same | Back in 1.2, 1.1 and 1.3 s; then p99 41, 37 and 41 ms |
+| Memory per device | 9502 | 538 bytes of heap and 17 of direct buffers |
+| Median of eight cells | Below | 23,500/s per core |
+| 99 machines at 1.4, 1.6 and 1.9 million/s, 90 s each | 9130, 9230, 9330 | p99 75, 101 and 127 ms; lag 45, 1,875 and 3,860 entries |
 
 ### Eight cells, five rounds
 
