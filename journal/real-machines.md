@@ -421,3 +421,19 @@ Local and otherwise idle, three runs of 15 s. etcd 3.4.16 has no TLS here, and t
 | `bench --tls --devices 100000 --rate R`, at the tag `baseline` | 10,000 | 9,946 to 10,012 | 70, 82, 118 |
 | | 30,000 | 26,841 to 29,837 | 123, 207, 6,095 |
 | | 60,000 | 37,535 to 52,317 | 8,651, 17,433, 17,695 |
+
+## A first search for the slower peak
+
+Three pinned nodes with a million devices at 10,000 commands/s, which is one cell's share of the peak. Four builds ran side by side for 45 s, twice, on a busy machine.
+p99 varied from 41 to 129 ms with no pattern, so only the CPU time says anything.
+
+| Build | Server CPU time, relative to `7e16186` |
+|---|---|
+| `1b6416f` | 0.90, 0.92, 0.94, 0.94 |
+| Quotes on every second tick | 0.99, 0.99 |
+| Ticks that do not wait for the next entry | 0.99, 1.00 |
+| No checks for a slow leader | 1.01, 1.03 |
+| The markets of `1b6416f` | 0.97, 0.88 |
+
+The extra CPU time is therefore probably in the markets, whose ticks take 7 to 27% longer at this rate. Not tried: a lower saved scan budget, and
+sending decisions before the tick's quotes are built, which now share one response.
