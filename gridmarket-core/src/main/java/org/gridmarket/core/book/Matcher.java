@@ -144,9 +144,7 @@ final class Matcher {
     /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
     private int getSharedWatts(int segment) {
         int slot = segments.getSlot();
-        long remainingSeconds =
-                Math.min(horizon.getSlotSeconds(), horizon.getEndSecond(slot) - horizon.getTradingSecond());
-        return segments.getSeconds(segment) == remainingSeconds
+        return horizon.coversRestOfSlot(slot, segments.getStart(segment), segments.getSeconds(segment))
                 ? 0
                 : trader.getPartSlotWatts(slot) - segments.getHeldWatts(segment);
     }

@@ -83,8 +83,7 @@ final class Trader {
 
     /** Raises the order's power in one segment to {@code watts}. The order's {@link HomeBookings} must be loaded. */
     void increase(int order, int slot, long startSecond, int seconds, int watts, boolean crossed) {
-        boolean givesRelief = startSecond <= Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond())
-                && startSecond + seconds == horizon.getEndSecond(slot);
+        boolean givesRelief = horizon.coversRestOfSlot(slot, startSecond, seconds);
         change(order, slot, schedule.findOrInsert(startSecond, seconds, givesRelief), watts, FillKind.FILL, crossed);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
         if (!crossed) {

@@ -6,7 +6,7 @@ import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
-/** Turns a parent's summed curves into its own summary and releases. It holds scratch space only. */
+/** Turns a parent's summed curves into its own summary and releases. It holds no state. */
 final class SummaryWriter {
     private final Boundary boundary;
     private final Horizon horizon;
@@ -14,7 +14,6 @@ final class SummaryWriter {
     private final CurveSums sums;
     private final Escrow escrow;
     private final DeadlockDetector deadlocks;
-    private final TargetPlanner planner;
 
     SummaryWriter(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow, DeadlockDetector deadlocks) {
         this.boundary = boundary;
@@ -23,7 +22,6 @@ final class SummaryWriter {
         this.escrow = escrow;
         this.deadlocks = deadlocks;
         horizon = boundary.getHorizon();
-        planner = new TargetPlanner(children);
     }
 
     /** Caps {@code sum}, writes it if {@code exact} or past the deadband, and releases recalled allowance. */
@@ -36,7 +34,7 @@ final class SummaryWriter {
                 || sums.hasPendingRelease(row)
                 || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
                 || sum.passesDeadband(boundary, row)) {
-            planner.collectQueues(row, sum);
+            TargetPlanner.collectQueues(children, row, sum);
             sum.writeSummary(boundary.getLink(), row);
         }
         if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {

@@ -39,7 +39,7 @@ final class TargetPlanner {
     }
 
     /** Fills the empty queue of {@code sum}. Ranks cannot be summed ahead, so this visits every child. */
-    void collectQueues(int row, Curve sum) {
+    static void collectQueues(Child[] children, int row, Curve sum) {
         if (sum.get(Summary.BAND_POINTS) > sum.get(Summary.FLOOR)) {
             for (Child child : children) {
                 child.addQueueTo(sum.getQueue(), row);
@@ -68,7 +68,7 @@ final class TargetPlanner {
     }
 
     private void bracketMarginalRank(int row, Curve sum, long budget) {
-        collectQueues(row, sum);
+        collectQueues(children, row, sum);
         long rank = sum.getQueue().findMarginalRank(budget - sum.get(Summary.FLOOR));
         for (int index = 0; index < children.length; index++) {
             targets[index] = children[index].getDemandAtRank(row, rank + 1);

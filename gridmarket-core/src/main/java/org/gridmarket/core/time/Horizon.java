@@ -121,6 +121,12 @@ public final class Horizon {
         notBeforeSecond = Math.max(notBeforeSecond, second);
     }
 
+    /** Returns whether an interval covers all of {@code slot} that can still be traded. Only such a fill gives relief. */
+    public boolean coversRestOfSlot(int slot, long firstSecond, int seconds) {
+        return firstSecond <= Math.max(getStartSecond(slot), getTradingSecond())
+                && firstSecond + seconds == getEndSecond(slot);
+    }
+
     public boolean hasReachedGate(int slot) {
         return getStartSecond(slot) <= gateSecond;
     }
