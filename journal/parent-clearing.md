@@ -47,3 +47,8 @@ Three alternating runs on an otherwise idle 32-core AMD EPYC machine. Each measu
 Of the time in `clearing`, targets take 36%, grants 25% and sending 21%. A third is spent in `Table` reads, probably on
 cache misses, because each child has its own tables. A row-major layout over the children, narrower rows and a denser
 encoding were not tried.
+
+## Derating after the separate scan budgets
+
+A 20% cut of a substation with 600 feeders was effective within 2 s of virtual time at 3,333 commands/s. On three live nodes, three calls of
+`gridmarket limit` returned "effective" after 2.7 to 3.0 s, including the command's own start-up. The audit was clean.
