@@ -57,7 +57,7 @@ public final class NetworkCodec {
     }
 
     public static MarketParameters decode(OperationProto.MarketParameters parameters) {
-        return MarketParameters.DEFAULTS.withValues(parameters.getValuesMap());
+        return MarketParameters.fromStoredValues(parameters.getValuesMap());
     }
 
     /** Returns {@code id}, or for null the empty string, which is never a valid id. */

@@ -30,6 +30,16 @@ public final class MarketParameters {
         }
     }
 
+    /**
+     * Returns the parameters that this or an earlier release stored with {@link #toMap}. A key that has since been
+     * removed is ignored, and one that has been added takes its default.
+     */
+    public static MarketParameters fromStoredValues(Map<String, Long> storedValues) {
+        Map<String, Long> knownValues = new LinkedHashMap<>(storedValues);
+        knownValues.keySet().retainAll(DEFAULTS.toMap().keySet());
+        return DEFAULTS.withValues(knownValues);
+    }
+
     public int get(Parameter parameter) {
         return values[parameter.ordinal()];
     }

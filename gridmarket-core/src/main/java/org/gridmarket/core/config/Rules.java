@@ -29,6 +29,6 @@ public final class Rules {
                         Map.entry("", 0L),
                         entry -> Map.entry(codec.transfer(entry.getKey()), codec.transfer((long) entry.getValue())))
                 .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
-        parameters = MarketParameters.DEFAULTS.withValues(values);
+        parameters = MarketParameters.fromStoredValues(values);
     }
 }

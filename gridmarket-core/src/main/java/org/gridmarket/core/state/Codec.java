@@ -19,20 +19,22 @@ import org.gridmarket.core.InvalidInputException;
  */
 public final class Codec {
     /** The version of snapshots and messages. Raise it with any change of layout, and keep reading older ones. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
+    private static final int OLDEST_FORMAT_VERSION = 1;
     private static final int MAX_VARINT_BYTES = 10;
 
     private final boolean reading;
+    private final int version;
     private ByteBuffer buffer;
 
     private Codec(ByteBuffer buffer, boolean reading) {
         this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
         this.reading = reading;
-        int version = transfer(FORMAT_VERSION);
-        if (version != FORMAT_VERSION) {
+        this.version = transfer(FORMAT_VERSION);
+        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new InvalidInputException("market state has format version " + version
-                    + ", but this release reads version " + FORMAT_VERSION);
+                    + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
     }
 
@@ -46,6 +48,11 @@ public final class Codec {
 
     public boolean isReading() {
         return reading;
+    }
+
+    /** Returns the format version of the bytes. A writer's is always {@link #FORMAT_VERSION}. */
+    public int getVersion() {
+        return version;
     }
 
     /** Returns a view of the written bytes, valid until the next write, and starts a new encoding. */

@@ -3,10 +3,7 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.START_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
-import static org.gridmarket.core.fixture.TestOrder.buy;
-import static org.gridmarket.core.fixture.TestOrder.sell;
 
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,9 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.Snapshots;
@@ -38,8 +32,8 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
 
 /**
- * Guards the stored format with a snapshot that an earlier build wrote. A failure means that a layout has changed: raise
- * {@link Codec#FORMAT_VERSION} and keep reading version 1. Only while no release has written version 1, regenerate:
+ * Guards the stored format with a snapshot of format version 1, which is never regenerated: a class whose layout changes
+ * keeps reading the old one by {@link Codec#getVersion}. To regenerate the digest of the rules:
  *
  * <pre>
  * mvn -pl gridmarket-core test -Dtest=GoldenSnapshotTest -DregenerateGolden=true
@@ -53,10 +47,6 @@ class GoldenSnapshotTest {
 
     @Test
     void snapshotOfFormatVersionOneRestoresAndContinues() throws IOException {
-        if (Boolean.getBoolean("regenerateGolden")) {
-            assertThat(Codec.FORMAT_VERSION).isEqualTo(1);
-            writeChunks(Snapshots.takeSnapshot(createShard()));
-        }
         RecordingOutput output = new RecordingOutput();
         MarketShard shard = MarketShard.restore(readChunks(), output);
         ShardQueries queries = shard.getQueries();
@@ -109,31 +99,6 @@ class GoldenSnapshotTest {
                     .forEach(shard -> Snapshots.takeSnapshot(shard.getEngine()).forEach(digest::update));
         }
         return HexFormat.of().formatHex(digest.digest());
-    }
-
-    /** Returns a shard with a settled slot, fairness history, an obligation and a pending release. */
-    private static MarketShard createShard() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 40_000)
-                .set(Parameter.HORIZON_HOURS, 1)
-                .setSuppliedHours(2)
-                .build();
-        grid.place("a", buy(10_000).withPower(20_000).withSlots(0, 0));
-        grid.runPriceRounds();
-        grid.advanceTo(toSlotMillis(1));
-        grid.place("c", sell(5000).withSlots(2, 2));
-        grid.place("a", buy(10_000).withPower(20_000).withSlots(2, 2));
-        grid.runPriceRounds();
-        grid.cancel("c");
-        return grid.getShard("gsp").getEngine();
-    }
-
-    private static void writeChunks(List<ByteBuffer> chunks) throws IOException {
-        try (DataOutputStream stream = new DataOutputStream(new GZIPOutputStream(Files.newOutputStream(FILE)))) {
-            for (ByteBuffer chunk : chunks) {
-                stream.writeInt(chunk.remaining());
-                stream.write(Snapshots.copyBytes(chunk));
-            }
-        }
     }
 
     private static List<ByteBuffer> readChunks() throws IOException {

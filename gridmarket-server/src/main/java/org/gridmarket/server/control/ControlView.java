@@ -153,7 +153,7 @@ public final class ControlView {
     }
 
     public MarketParameters getParameters() {
-        return MarketParameters.DEFAULTS.withValues(state.getParameters().getValuesMap());
+        return MarketParameters.fromStoredValues(state.getParameters().getValuesMap());
     }
 
     public ClockDefinition getClock() {
