@@ -21,6 +21,8 @@
     <module>gridmarket-scenario</module>
     <module>gridmarket-replication</module>
     <module>gridmarket-client</module>
+    <module>gridmarket-shard</module>
+    <module>gridmarket-control</module>
     <module>gridmarket-server</module>
     <module>gridmarket-simulation</module>
     <module>gridmarket-faultcheck</module>
@@ -64,6 +66,16 @@
       <dependency>
         <groupId>org.gridmarket</groupId>
         <artifactId>gridmarket-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-control</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -164,6 +176,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

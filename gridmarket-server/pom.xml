@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>gridmarket-server</artifactId>
-  <description>The node: shards, placement, and the gRPC and HTTP APIs.</description>
+  <description>The node: wiring, the direct gRPC services, launching, backup and restore.</description>
 
   <properties>
     <!-- The cluster tests mostly wait for ticks and timeouts, so a third fork pays even on two cores. -->
@@ -20,15 +20,7 @@
   <dependencies>
     <dependency>
       <groupId>org.gridmarket</groupId>
-      <artifactId>gridmarket-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.gridmarket</groupId>
-      <artifactId>gridmarket-replication</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.gridmarket</groupId>
-      <artifactId>gridmarket-scenario</artifactId>
+      <artifactId>gridmarket-control</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -52,12 +44,6 @@
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-inprocess</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.awaitility</groupId>
-      <artifactId>awaitility</artifactId>
-      <version>4.4.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

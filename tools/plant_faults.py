@@ -76,7 +76,7 @@ BUGS = {
         ("QUOTES",),
     ),
     "one-wall-clock": PlantedBug(
-        "server.clock.UtcClock",
+        "shard.clock.UtcClock",
         r"offsets\[\(offsets\.length - 1\) / 2\]",
         "ownOffsetMillis",
         "--nodes 3 --kinds clock_jump --clock-speed 1",

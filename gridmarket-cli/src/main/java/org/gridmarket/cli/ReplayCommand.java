@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import org.gridmarket.cli.cluster.DataDirectoryOption;
-import org.gridmarket.server.audit.Replay;
+import org.gridmarket.shard.audit.Replay;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

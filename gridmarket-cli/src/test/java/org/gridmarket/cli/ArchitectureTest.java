@@ -64,7 +64,17 @@ class ArchitectureTest {
     void modulesDependInOneDirection() {
         LayeredArchitecture architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
         for (String module : List.of(
-                "core", "protocol", "scenario", "replication", "client", "server", "simulation", "faultcheck", "cli")) {
+                "core",
+                "protocol",
+                "scenario",
+                "replication",
+                "client",
+                "shard",
+                "control",
+                "server",
+                "simulation",
+                "faultcheck",
+                "cli")) {
             architecture = architecture.optionalLayer(module).definedBy("org.gridmarket." + module + "..");
         }
         architecture
@@ -78,8 +88,12 @@ class ArchitectureTest {
                 .mayOnlyAccessLayers("core")
                 .whereLayer("client")
                 .mayOnlyAccessLayers("core", "protocol")
+                .whereLayer("shard")
+                .mayOnlyAccessLayers("core", "protocol", "scenario", "replication")
+                .whereLayer("control")
+                .mayOnlyAccessLayers("core", "protocol", "client", "replication", "shard")
                 .whereLayer("server")
-                .mayOnlyAccessLayers("core", "protocol", "scenario", "client", "replication")
+                .mayOnlyAccessLayers("core", "protocol", "scenario", "client", "replication", "shard", "control")
                 .whereLayer("simulation")
                 .mayOnlyAccessLayers("core", "protocol", "scenario", "client")
                 .check(ALL_CLASSES);

@@ -2,8 +2,8 @@ package org.gridmarket.cli.cluster;
 
 import java.time.OffsetDateTime;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.server.clock.ClockDefinition;
 import org.gridmarket.server.launcher.ScenarioLoader;
+import org.gridmarket.shard.clock.ClockDefinition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -2,13 +2,13 @@ package org.gridmarket.cli.cluster;
 
 import java.io.PrintWriter;
 import java.util.Locale;
+import org.gridmarket.control.MemberAddresses;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.server.control.MemberAddresses;
-import org.gridmarket.server.placement.CellLayout;
 
 /** Prints a cluster's status as two tables. */
 final class StatusTable {

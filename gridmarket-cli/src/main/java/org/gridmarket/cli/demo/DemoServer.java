@@ -18,8 +18,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.server.grpc.Caller;
-import org.gridmarket.server.grpc.Role;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpLimits;
 import org.gridmarket.server.http.HttpServer;
@@ -30,7 +31,6 @@ import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LoopbackPorts;
-import org.gridmarket.server.security.Tokens;
 import org.gridmarket.simulation.fleet.LiveFleet;
 
 /**

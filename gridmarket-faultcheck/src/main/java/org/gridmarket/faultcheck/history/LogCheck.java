@@ -18,9 +18,9 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.scenario.result.FillsWriter;
 import org.gridmarket.scenario.result.SettlementWriter;
-import org.gridmarket.server.audit.Audit;
-import org.gridmarket.server.audit.AuditReport;
-import org.gridmarket.server.audit.Replay;
+import org.gridmarket.shard.audit.Audit;
+import org.gridmarket.shard.audit.AuditReport;
+import org.gridmarket.shard.audit.Replay;
 
 /** Runs {@code replay} and {@code audit} on a stopped cluster, and compares the results with what the clients saw. */
 public final class LogCheck {

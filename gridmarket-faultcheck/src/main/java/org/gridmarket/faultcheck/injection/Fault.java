@@ -1,7 +1,7 @@
 package org.gridmarket.faultcheck.injection;
 
 import java.io.IOException;
-import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.control.placement.CellLayout;
 
 /** The kinds of fault. Each one injects itself, holds for a while, and then removes its cause. */
 public enum Fault {

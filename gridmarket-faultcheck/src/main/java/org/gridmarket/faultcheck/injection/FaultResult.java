@@ -3,7 +3,7 @@ package org.gridmarket.faultcheck.injection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.control.placement.CellLayout;
 
 /**
  * One fault from which the cluster has recovered.

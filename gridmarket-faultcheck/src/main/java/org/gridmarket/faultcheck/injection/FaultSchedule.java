@@ -20,13 +20,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.faultcheck.history.Availability;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMaintenance;
-import org.gridmarket.server.placement.CellLayout;
 
 /**
  * Injects one fault at a time into each cell, with the cells side by side. A fault ends when its nodes are healthy and

@@ -5,11 +5,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.gridmarket.client.Futures;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeReference;
 import org.gridmarket.server.launcher.ClusterBackup;
 import org.gridmarket.server.launcher.ClusterMaintenance;
-import org.gridmarket.server.placement.CellLayout;
 
 /** Crashes that lead to, or interrupt, a change of membership or a backup. */
 final class MaintenanceFaults {

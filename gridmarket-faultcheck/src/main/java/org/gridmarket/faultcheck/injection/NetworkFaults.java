@@ -2,9 +2,9 @@ package org.gridmarket.faultcheck.injection;
 
 import java.io.IOException;
 import java.util.List;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.faultcheck.history.Availability;
 import org.gridmarket.faultcheck.history.Promise;
-import org.gridmarket.server.placement.CellLayout;
 
 /** Partitions between nodes. Clients still reach every node, so a deposed leader has the chance to answer them. */
 final class NetworkFaults {

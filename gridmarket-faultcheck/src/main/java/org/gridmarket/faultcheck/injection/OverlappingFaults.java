@@ -3,7 +3,7 @@ package org.gridmarket.faultcheck.injection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.control.placement.CellLayout;
 
 /** Random faults on all nodes of a cell, none of which waits for the recovery from another. One disk may be erased. */
 final class OverlappingFaults {

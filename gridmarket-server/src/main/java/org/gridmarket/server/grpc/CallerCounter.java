@@ -2,6 +2,7 @@ package org.gridmarket.server.grpc;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.gridmarket.protocol.access.Caller;
 
 /** Counts each caller's use of one of the node's resources against a limit. It is thread-safe. */
 final class CallerCounter {

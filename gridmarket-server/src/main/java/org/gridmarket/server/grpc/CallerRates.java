@@ -7,7 +7,9 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.function.LongSupplier;
 import org.gridmarket.protocol.Trailers;
-import org.gridmarket.server.limits.RateLimiter;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.RateLimiter;
+import org.gridmarket.protocol.access.Role;
 
 /**
  * The fixed rate limits of each token on one node. A request is a call or a command batch. Operator tokens are exempt,

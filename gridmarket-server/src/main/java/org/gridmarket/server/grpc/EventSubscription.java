@@ -8,11 +8,12 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.log.MoveRecord;
-import org.gridmarket.server.history.HistoryReader;
-import org.gridmarket.server.history.RecordKind;
+import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.RecordKind;
 
 /** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
 final class EventSubscription {

@@ -13,10 +13,10 @@ import java.util.function.BiFunction;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardReplica;
-import org.gridmarket.server.shard.ShardState;
-import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardReplica;
+import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.ShardView;
 
 /** Keeps a read from reporting that something does not exist, when its market may only be between two shards. */
 final class MovingMarkets {

@@ -7,13 +7,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 import org.gridmarket.protocol.v1.log.OperationBatch;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** Passes an operator's operations to a shard's log. */
 final class OperationService extends OperationServiceGrpc.OperationServiceImplBase {

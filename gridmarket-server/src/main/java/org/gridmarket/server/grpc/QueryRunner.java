@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** Runs unary reads on a shard's leader, with a bound on those that each caller has in progress. */
 final class QueryRunner {

@@ -12,6 +12,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.CountDevicesResponse;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
@@ -26,9 +27,9 @@ import org.gridmarket.protocol.v1.MarketRequest;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.ShardRequest;
 import org.gridmarket.protocol.v1.ViewProto;
-import org.gridmarket.server.shard.DeviceScope;
-import org.gridmarket.server.shard.ShardLeader;
-import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardView;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** Reads a shard's markets and devices. Every call is linearizable, except that a quote states its age instead. */
 final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {

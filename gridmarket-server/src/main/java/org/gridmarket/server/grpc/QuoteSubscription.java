@@ -6,7 +6,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.QuoteBatch;
-import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.shard.ShardLeader;
 
 /** The quotes of some markets on every tick, as differences. It is not thread-safe. */
 final class QuoteSubscription {

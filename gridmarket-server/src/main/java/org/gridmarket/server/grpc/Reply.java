@@ -1,6 +1,6 @@
 package org.gridmarket.server.grpc;
 
-import org.gridmarket.server.shard.BatchOutcome;
+import org.gridmarket.shard.BatchOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** The unsent answer to a batch. {@code outcome} is null if the batch was not admitted. */

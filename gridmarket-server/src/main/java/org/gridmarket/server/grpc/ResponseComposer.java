@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventBatchWriter;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.OpenStream;
@@ -18,10 +19,10 @@ import org.gridmarket.protocol.v1.Overloaded;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.UndecidedCommand;
-import org.gridmarket.server.history.ExpiredEventsException;
-import org.gridmarket.server.history.HistoryReader;
-import org.gridmarket.server.shard.BatchOutcome;
-import org.gridmarket.server.shard.ShardLeader;
+import org.gridmarket.shard.BatchOutcome;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.history.ExpiredEventsException;
+import org.gridmarket.shard.history.HistoryReader;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of one trading stream from its replies, the history and the quotes. It is not thread-safe. */

@@ -10,7 +10,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.WireLimits;
-import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.shard.ShardHost;
 
 /** Creates the gRPC services of a node's shards. */
 public final class ShardServices {

@@ -1,5 +1,8 @@
 package org.gridmarket.server.grpc;
 
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.shard.rpc.Statuses;
+
 /** One stream's part of its caller's resources. It is thread-safe, and counts only between open and close. */
 final class StreamAccount {
     private static final long MAX_REPLY_BYTES = 2L << 20;

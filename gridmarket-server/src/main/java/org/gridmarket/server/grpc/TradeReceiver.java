@@ -4,13 +4,14 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
-import org.gridmarket.server.shard.BatchOutcome;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLeader;
-import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.shard.BatchOutcome;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardReplica;
 import org.jspecify.annotations.Nullable;
 
 /** The inbound half of a trading stream. It checks each batch's framing and offers the bytes to the shard. */

@@ -7,12 +7,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.NotLeader;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
-import org.gridmarket.server.shard.ShardLeader;
-import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardReplica;
+import org.gridmarket.shard.rpc.Statuses;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,6 +11,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
@@ -20,12 +21,13 @@ import org.gridmarket.protocol.v1.LocateDevicesResponse;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
-import org.gridmarket.server.history.DeviceHistory;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLeader;
-import org.gridmarket.server.shard.ShardReplica;
-import org.gridmarket.server.shard.ShardState;
-import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardReplica;
+import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.ShardView;
+import org.gridmarket.shard.history.DeviceHistory;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** The calls of the order path. */
 final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.server.limits.RateLimiter;
+import org.gridmarket.protocol.access.RateLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.server.grpc.Caller;
-import org.gridmarket.server.security.Tokens;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** Adds routes that call the cluster under the caller's token, and maps the client's failures to status codes. */

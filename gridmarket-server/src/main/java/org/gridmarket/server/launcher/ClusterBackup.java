@@ -21,7 +21,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
+import org.gridmarket.control.ControlStateFile;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.Load;
@@ -31,12 +35,8 @@ import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSupplier;
-import org.gridmarket.server.control.ControlStateFile;
-import org.gridmarket.server.control.ControlView;
-import org.gridmarket.server.placement.CellLayout;
-import org.gridmarket.server.security.PrivateFiles;
-import org.gridmarket.server.security.Tokens;
-import org.gridmarket.server.shard.ShardDirectory;
+import org.gridmarket.replication.storage.PrivateFiles;
+import org.gridmarket.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,11 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.server.security.CertificateAuthority;
 import org.gridmarket.server.security.CertificateAuthority.Credentials;
 import org.gridmarket.server.security.NodeTls;
-import org.gridmarket.server.security.PrivateFiles;
 
 /** The certificate authority in a cluster's directory. */
 record ClusterCertificates(Path directory) {

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
-import org.gridmarket.server.clock.ClockDefinition;
-import org.gridmarket.server.control.MemberAddresses;
+import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
-import org.gridmarket.server.security.PrivateFiles;
-import org.gridmarket.server.security.Tokens;
+import org.gridmarket.shard.clock.ClockDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** The directory that cluster creation writes: cluster.json, a bundle for each node and, with TLS, the authority. */

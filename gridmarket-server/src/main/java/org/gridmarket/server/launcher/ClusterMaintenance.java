@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
@@ -27,8 +28,7 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.server.placement.CellLayout;
-import org.gridmarket.server.security.PrivateFiles;
+import org.gridmarket.replication.storage.PrivateFiles;
 
 /** An operator's side of the {@code Maintenance} service. The methods block. */
 public final class ClusterMaintenance {

@@ -7,18 +7,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.control.MemberAddresses;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.Clock;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
-import org.gridmarket.server.clock.ClockDefinition;
-import org.gridmarket.server.control.ControlView;
-import org.gridmarket.server.control.MemberAddresses;
-import org.gridmarket.server.placement.CellLayout;
-import org.gridmarket.server.security.Tokens;
+import org.gridmarket.shard.clock.ClockDefinition;
 
 /**
  * What a new cluster consists of.

@@ -3,7 +3,7 @@ package org.gridmarket.server.launcher;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.shard.clock.ClockDefinition;
 
 /** Starts a whole cluster in this JVM on free ports, for tests of gridmarket and of its clients. */
 public final class InProcessCluster {

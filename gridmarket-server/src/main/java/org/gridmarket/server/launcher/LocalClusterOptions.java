@@ -2,9 +2,9 @@ package org.gridmarket.server.launcher;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.Limits;
-import org.gridmarket.server.clock.ClockDefinition;
-import org.gridmarket.server.placement.CellLayout;
+import org.gridmarket.shard.clock.ClockDefinition;
 
 /**
  * Settings of a {@link LocalCluster}. The ports, the clock and TLS apply only when the cluster is created.

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Operations;
+import org.gridmarket.control.MarketDefinitions;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -23,7 +24,6 @@ import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
-import org.gridmarket.server.control.MarketDefinitions;
 
 /** Loads a scenario into a running cluster. Every step is idempotent, so an interrupted load is simply run again. */
 public final class ScenarioLoader {

@@ -10,16 +10,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.gridmarket.control.ControlView;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.server.control.ControlView;
 import org.gridmarket.server.grpc.EnrolmentGuard;
-import org.gridmarket.server.shard.ShardLeader;
-import org.gridmarket.server.shard.ShardView;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardView;
 
 /**
  * Makes enrolment atomic across shards, without a global index. A leader reserves the ids in memory, asks every other

@@ -4,6 +4,11 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import org.gridmarket.control.ControlPlane;
+import org.gridmarket.control.ControlProposer;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlState;
@@ -13,13 +18,8 @@ import org.gridmarket.protocol.control.NodeReference;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.ReplacementDelay;
-import org.gridmarket.server.control.ControlPlane;
-import org.gridmarket.server.control.ControlProposer;
-import org.gridmarket.server.control.ControlView;
-import org.gridmarket.server.control.MembershipChanges;
-import org.gridmarket.server.grpc.CallExecutors;
-import org.gridmarket.server.grpc.Caller;
-import org.gridmarket.server.grpc.Statuses;
+import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** The {@code Maintenance} gRPC service. */
 public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase implements AutoCloseable {

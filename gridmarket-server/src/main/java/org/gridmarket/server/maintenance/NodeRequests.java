@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
+import org.gridmarket.control.ControlPlane;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.ExportRead;
@@ -23,10 +24,9 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.SnapshotExport;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
-import org.gridmarket.server.control.ControlPlane;
-import org.gridmarket.server.grpc.CallExecutors;
 import org.gridmarket.server.grpc.EnrolmentGuard;
-import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.rpc.CallExecutors;
 
 /** Both ends of a {@link NodeRequest}. A request to the node itself bypasses the transport. */
 public final class NodeRequests implements AutoCloseable {

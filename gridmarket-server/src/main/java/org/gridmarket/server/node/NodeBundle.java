@@ -14,8 +14,8 @@ import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.security.NodeTls;
-import org.gridmarket.server.security.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,6 +14,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.security.CertificateAuthority.Credentials;
 

@@ -1,2 +1,2 @@
-/** Bearer tokens, certificates and TLS. */
+/** Certificates and TLS. */
 package org.gridmarket.server.security;

@@ -8,10 +8,10 @@ import java.util.List;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
-import org.gridmarket.server.shard.ShardCluster;
-import org.gridmarket.server.shard.ShardObserver;
-import org.gridmarket.server.shard.TestGrid;
-import org.gridmarket.server.shard.UnreplicatedShard;
+import org.gridmarket.shard.ShardCluster;
+import org.gridmarket.shard.ShardObserver;
+import org.gridmarket.shard.TestGrid;
+import org.gridmarket.shard.UnreplicatedShard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

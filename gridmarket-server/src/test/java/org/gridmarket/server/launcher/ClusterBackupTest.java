@@ -18,7 +18,7 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.server.audit.Audit;
+import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

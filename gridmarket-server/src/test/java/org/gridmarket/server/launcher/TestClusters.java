@@ -14,7 +14,7 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.server.clock.ClockDefinition;
+import org.gridmarket.shard.clock.ClockDefinition;
 
 /** The scenario and the calls that the cluster tests share. */
 public final class TestClusters {

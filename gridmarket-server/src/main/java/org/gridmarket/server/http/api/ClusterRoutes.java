@@ -6,6 +6,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
@@ -14,14 +17,11 @@ import org.gridmarket.protocol.control.ListTokensRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
-import org.gridmarket.server.grpc.Caller;
-import org.gridmarket.server.grpc.Role;
 import org.gridmarket.server.http.CachedQuery;
 import org.gridmarket.server.http.Field;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Request;
 import org.gridmarket.server.http.Response;
-import org.gridmarket.server.security.Tokens;
 
 /** Calls the control service: cluster status, new feeders, parameters and tokens. */
 final class ClusterRoutes {

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.Response;
 import org.gridmarket.server.http.Router;
-import org.gridmarket.server.shard.ShardHost;
+import org.gridmarket.shard.ShardHost;
 
 /** The routes under {@code /v1}, the monitoring routes, and their OpenAPI description. */
 public final class HttpApi {

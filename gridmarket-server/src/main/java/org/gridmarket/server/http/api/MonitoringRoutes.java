@@ -7,8 +7,8 @@ import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;
 import org.gridmarket.server.http.Response;
 import org.gridmarket.server.http.Router;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardReplica;
 
 /** The node's own liveness, readiness and metrics. */
 final class MonitoringRoutes {

@@ -13,9 +13,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.gridmarket.replication.ReplicaStatus;
-import org.gridmarket.server.shard.ShardHost;
-import org.gridmarket.server.shard.ShardLoad;
-import org.gridmarket.server.shard.ShardReplica;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLoad;
+import org.gridmarket.shard.ShardReplica;
 
 /**
  * Exposes the replicas' own counters to Prometheus. Each scrape fills a new registry, so the order path does no work for

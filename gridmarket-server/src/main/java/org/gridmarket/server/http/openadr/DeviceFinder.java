@@ -12,7 +12,7 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.network.Device;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.server.http.Gateway;
 
 /** Finds one caller's devices. {@code queries} carries the caller's token, so the shards enforce its scope. */

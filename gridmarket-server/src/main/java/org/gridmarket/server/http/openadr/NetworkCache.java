@@ -10,9 +10,9 @@ import org.gridmarket.client.Queries;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.NodeKind;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.server.http.CachedQuery;
-import org.gridmarket.server.shard.DeviceScope;
 import org.jspecify.annotations.Nullable;
 
 /** What a node derives from the whole network once, and not for each request. */

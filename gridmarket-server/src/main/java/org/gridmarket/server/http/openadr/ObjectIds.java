@@ -3,7 +3,7 @@ package org.gridmarket.server.http.openadr;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import org.gridmarket.core.network.Device;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
 
 /**
  * Derives object ids. OpenADR allows 128 URL-safe characters, and a market or device id may be any 128 bytes, so an

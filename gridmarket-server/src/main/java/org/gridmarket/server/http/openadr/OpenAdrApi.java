@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.network.Device;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.server.http.Field;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Device;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
 
 /** A device. Its targets select the event with its limits and the event with its feeder's prices. */
 record ResourceJson(

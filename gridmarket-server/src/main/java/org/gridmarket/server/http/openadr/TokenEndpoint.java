@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import org.gridmarket.server.grpc.Caller;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.server.http.Field;
 import org.gridmarket.server.http.Gateway;
 import org.gridmarket.server.http.HttpException;

@@ -1,0 +1,30 @@
+package org.gridmarket.control;
+
+import java.util.List;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.shard.ShardRouting;
+
+/** Answers the shard host's questions about placement from the cache. */
+public record CachedRouting(ControlCache cache) implements ShardRouting {
+    @Override
+    public int findShardId(String marketId) {
+        MarketAssignment assignment = cache.getView().findMarket(marketId);
+        return assignment == null ? NO_SHARD : assignment.getShardId();
+    }
+
+    @Override
+    public List<String> getReplicaNodeIds(int shardId) {
+        return cache.getView().getReplicaNodeIds(shardId);
+    }
+
+    @Override
+    public List<String> getNodeIds() {
+        return cache.getView().getNodeIds();
+    }
+
+    @Override
+    public boolean isClockStarted() {
+        return cache.getView().getState().getLoad().getPhase() == Load.Phase.LOADED;
+    }
+}

@@ -1,0 +1,116 @@
+package org.gridmarket.control;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.ControlUpdate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the committed control state, in memory and on disk. Its version never decreases. Only {@link
+ * #applyUpdate} blocks, so trading reads it whether or not the control shard is available.
+ */
+public final class ControlCache implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlCache.class);
+    private static final int MAX_RECENT_CHANGES = 256;
+
+    private final ControlStateWriter writer;
+    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private volatile Content content;
+    private volatile boolean populated;
+
+    /** A view and the consecutive changes that led to it. */
+    private record Content(ControlView view, List<ControlChange> recentChanges) {}
+
+    private record Waiter(long knownVersion, CompletableFuture<Void> future) {}
+
+    /** Reads {@code file}. If it is missing or damaged, {@code initialState} only tells the node which peers to ask. */
+    ControlCache(Path file, ControlState initialState) {
+        writer = new ControlStateWriter(file);
+        ControlState state = initialState;
+        try {
+            state = ControlStateFile.readState(file);
+            populated = true;
+        } catch (IOException exception) {
+            LOGGER.warn("The control state will be fetched from a peer: {}", exception.toString());
+        }
+        content = new Content(new ControlView(state), List.of());
+    }
+
+    public ControlView getView() {
+        return content.view();
+    }
+
+    /** Returns whether the view came from the disk, a peer or the log. */
+    boolean isPopulated() {
+        return populated;
+    }
+
+    /** Applies the part of {@code update} that is newer than the cache. */
+    synchronized void applyUpdate(ControlUpdate update) {
+        ControlView view = content.view();
+        List<ControlChange> changes = new ArrayList<>(content.recentChanges());
+        if (update.getState().getVersion() > view.getVersion()) {
+            view = new ControlView(update.getState());
+            changes.clear();
+        }
+        for (ControlChange change : update.getChangesList()) {
+            if (change.getBaseVersion() == view.getVersion()) {
+                view = view.applyChange(change);
+                changes.add(change);
+            }
+        }
+        if (populated && view.getVersion() == getView().getVersion()) {
+            return;
+        }
+        writer.writeState(view.getState());
+        content = new Content(
+                view, List.copyOf(changes.subList(Math.max(0, changes.size() - MAX_RECENT_CHANGES), changes.size())));
+        populated = true;
+        waiters.forEach(this::completeIfNewer);
+    }
+
+    /** Returns what a node with {@code knownVersion} lacks. */
+    ControlUpdate getUpdate(long knownVersion) {
+        Content current = content;
+        long missingCount = Math.max(0, current.view().getVersion() - knownVersion);
+        List<ControlChange> changes = current.recentChanges();
+        if (missingCount > changes.size()) {
+            return ControlUpdate.newBuilder()
+                    .setState(current.view().getState())
+                    .build();
+        }
+        return ControlUpdate.newBuilder()
+                .addAllChanges(changes.subList(changes.size() - (int) missingCount, changes.size()))
+                .build();
+    }
+
+    /** Completes when the version exceeds {@code knownVersion}, or after {@code timeoutMillis}. */
+    CompletableFuture<Void> awaitNewerVersion(long knownVersion, long timeoutMillis) {
+        Waiter waiter = new Waiter(knownVersion, new CompletableFuture<>());
+        waiters.add(waiter);
+        completeIfNewer(waiter);
+        return waiter.future()
+                .completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS)
+                .thenRun(() -> waiters.remove(waiter));
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+
+    private void completeIfNewer(Waiter waiter) {
+        if (getView().getVersion() > waiter.knownVersion()) {
+            waiter.future().complete(null);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package org.gridmarket.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.gridmarket.control.placement.MarketPlacer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketDefinition;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.Token;
+import org.gridmarket.protocol.control.TokenScope;
+
+/**
+ * The rules of the control state. Each method plans the change that a request needs at one version. It returns {@link
+ * #NONE} if that version already satisfies the request, which makes a retry safe, and throws {@link
+ * InvalidInputException} if the request is not allowed.
+ */
+final class ControlChanges {
+    static final ControlChange NONE = ControlChange.getDefaultInstance();
+
+    private static final int MAX_TOKEN_COUNT = 10_000;
+    private static final List<Parameter> FIXED_PARAMETERS = List.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS);
+
+    private ControlChanges() {}
+
+    static ControlChange beginLoad(ControlView view, List<MarketDefinition> markets, long scenarioHash) {
+        if (view.getState().getLoad().getPhase() != Load.Phase.EMPTY) {
+            checkSameScenario(view, scenarioHash);
+            return NONE;
+        }
+        MarketDefinitions.toNetwork(markets);
+        return startChange(view)
+                .addAllMarkets(MarketPlacer.placeNetwork(markets, view.getMarketShardIds()))
+                .setLoad(Load.newBuilder().setPhase(Load.Phase.LOADING).setScenarioHash(scenarioHash))
+                .build();
+    }
+
+    static ControlChange finishLoad(ControlView view, long scenarioHash) {
+        Load load = view.getState().getLoad();
+        if (load.getPhase() == Load.Phase.EMPTY) {
+            throw new InvalidInputException("no load has begun");
+        }
+        checkSameScenario(view, scenarioHash);
+        return load.getPhase() == Load.Phase.LOADED
+                ? NONE
+                : startChange(view)
+                        .setLoad(load.toBuilder().setPhase(Load.Phase.LOADED))
+                        .build();
+    }
+
+    static ControlChange addFeeder(ControlView view, MarketDefinition feeder) {
+        MarketAssignment existing = view.findMarket(feeder.getId());
+        if (existing != null) {
+            if (!existing.getMarket().equals(feeder)) {
+                throw new InvalidInputException("node '" + feeder.getId() + "' is already in the network");
+            }
+            return NONE;
+        }
+        return startChange(view)
+                .addMarkets(
+                        MarketPlacer.placeMarket(feeder, view.getState().getMarketsList(), view.getMarketShardIds()))
+                .build();
+    }
+
+    static ControlChange setParameters(ControlView view, Map<String, Long> overrides) {
+        MarketParameters current = view.getParameters();
+        MarketParameters next = current.withValues(overrides);
+        for (Parameter parameter : FIXED_PARAMETERS) {
+            if (view.getState().getMarketsCount() > 0 && next.get(parameter) != current.get(parameter)) {
+                throw new InvalidInputException(parameter.getKey() + " cannot change from " + current.get(parameter)
+                        + " to " + next.get(parameter) + " once a market exists");
+            }
+        }
+        return next.equals(current)
+                ? NONE
+                : startChange(view)
+                        .setParameters(Parameters.newBuilder().putAllValues(next.toMap()))
+                        .build();
+    }
+
+    static ControlChange createToken(ControlView view, Token token) {
+        Token existing = view.findToken(token.getScope().getName());
+        if (Objects.equals(token, existing)) {
+            return NONE;
+        }
+        if (existing != null) {
+            throw new InvalidInputException("token '" + token.getScope().getName() + "' already exists");
+        }
+        Limits.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
+        return startChange(view).addTokens(token).build();
+    }
+
+    static ControlChange revokeToken(ControlView view, String name) {
+        if (view.findToken(name) == null) {
+            return NONE;
+        }
+        boolean hasOtherOperator = view.getState().getTokensList().stream()
+                .map(Token::getScope)
+                .anyMatch(scope -> scope.getRole() == TokenScope.Role.OPERATOR
+                        && !scope.getName().equals(name));
+        if (!hasOtherOperator) {
+            throw new InvalidInputException("token '" + name + "' is the last operator token; create another first");
+        }
+        return startChange(view).addRemovedTokenNames(name).build();
+    }
+
+    private static void checkSameScenario(ControlView view, long scenarioHash) {
+        if (view.getState().getLoad().getScenarioHash() != scenarioHash) {
+            throw new InvalidInputException(
+                    "the cluster already holds a scenario with another network or other devices");
+        }
+    }
+
+    static ControlChange.Builder startChange(ControlView view) {
+        return ControlChange.newBuilder().setBaseVersion(view.getVersion());
+    }
+}

@@ -1,0 +1,146 @@
+package org.gridmarket.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.ControlUpdate;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.PeerRequest;
+import org.gridmarket.replication.transport.ChannelType;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.jspecify.annotations.Nullable;
+
+/** Both ends of the control requests between nodes. A request to the node itself bypasses the transport. */
+final class ControlPeers {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Allows for the transfer of a whole state. */
+    private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** How long after a version's announcement a node expects its long poll to deliver that version. */
+    private static final long MAX_POLL_LAG_MILLIS = 200;
+
+    private final NodeTransport transport;
+    private final ControlCache cache;
+    private final Supplier<@Nullable ControlReplica> localReplica;
+    private final Supplier<NodeStatus> localStatus;
+    private volatile CompletableFuture<String> announcerId = new CompletableFuture<>();
+
+    ControlPeers(
+            NodeTransport transport,
+            ControlCache cache,
+            Supplier<@Nullable ControlReplica> localReplica,
+            Supplier<NodeStatus> localStatus) {
+        this.transport = transport;
+        this.cache = cache;
+        this.localReplica = localReplica;
+        this.localStatus = localStatus;
+        transport.setRequestHandler(
+                ChannelType.CONTROL, (senderId, payload) -> handleRequest(senderId, PeerRequest.parseFrom(payload)));
+    }
+
+    /** Requests the changes that the cache lacks. A peer that has none responds after {@code wait}. */
+    CompletableFuture<ControlUpdate> requestUpdate(String nodeId, Duration wait) {
+        PeerRequest.Builder request =
+                startRequest(cache.getView().getVersion(), wait).setGetUpdate(true);
+        return sendRequest(nodeId, request.build(), UPDATE_TIMEOUT.plus(wait), ControlUpdate.parser());
+    }
+
+    /** Completes with the next peer whose announced version does not arrive. Only the latest call's future completes. */
+    CompletableFuture<String> awaitMissedVersion() {
+        CompletableFuture<String> peerId = new CompletableFuture<>();
+        announcerId = peerId;
+        return peerId;
+    }
+
+    /** Fails unless {@code nodeId} leads the control shard. */
+    CompletableFuture<ControlUpdate> proposeChange(String nodeId, ControlChange change) {
+        PeerRequest.Builder request =
+                startRequest(cache.getView().getVersion(), Duration.ZERO).setProposal(change);
+        return sendRequest(nodeId, request.build(), UPDATE_TIMEOUT, ControlUpdate.parser());
+    }
+
+    /** Blocks for a node's status. An unreachable node has the default instance. */
+    NodeStatus fetchStatus(String nodeId) {
+        return requestStatus(nodeId)
+                .exceptionally(failure -> NodeStatus.getDefaultInstance())
+                .join();
+    }
+
+    CompletableFuture<NodeStatus> requestStatus(String nodeId) {
+        return requestStatus(nodeId, 1, Duration.ZERO);
+    }
+
+    /** Requests a node's status once it has {@code minimumVersion}, or after {@code wait}. */
+    CompletableFuture<NodeStatus> requestStatus(String nodeId, long minimumVersion, Duration wait) {
+        PeerRequest.Builder request = startRequest(minimumVersion - 1, wait).setGetStatus(true);
+        return sendRequest(nodeId, request.build(), STATUS_TIMEOUT.plus(wait), NodeStatus.parser());
+    }
+
+    private static PeerRequest.Builder startRequest(long knownVersion, Duration wait) {
+        return PeerRequest.newBuilder().setKnownVersion(knownVersion).setWaitMillis((int) wait.toMillis());
+    }
+
+    private <T> CompletableFuture<T> sendRequest(
+            String nodeId, PeerRequest request, Duration timeout, Parser<T> parser) {
+        CompletableFuture<ByteString> response = nodeId.equals(transport.getNodeId())
+                ? handleRequest(nodeId, request)
+                : transport.sendRequest(nodeId, ChannelType.CONTROL, request.toByteString(), timeout);
+        return response.thenApply(payload -> {
+            try {
+                return parser.parseFrom(payload);
+            } catch (InvalidProtocolBufferException exception) {
+                throw new CompletionException(exception);
+            }
+        });
+    }
+
+    private CompletableFuture<ByteString> handleRequest(String senderId, PeerRequest request) {
+        return switch (request.getKindCase()) {
+            case GET_STATUS -> {
+                detectMissedVersion(senderId, request.getKnownVersion());
+                yield awaitNewerVersion(request)
+                        .thenApply(ignored -> localStatus.get().toByteString());
+            }
+            case GET_UPDATE ->
+                cache.isPopulated()
+                        ? respondWithUpdate(request, awaitNewerVersion(request))
+                        : failRequest("has no control state yet");
+            case PROPOSAL -> {
+                ControlReplica replica = localReplica.get();
+                yield replica == null
+                        ? failRequest("has no replica of the control shard")
+                        : respondWithUpdate(request, replica.proposeChange(request.getProposal()));
+            }
+            case KIND_NOT_SET -> failRequest("does not know this kind of request");
+        };
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The wait cannot fail.
+    private void detectMissedVersion(String senderId, long outdatedVersion) {
+        cache.awaitNewerVersion(outdatedVersion, MAX_POLL_LAG_MILLIS).thenRun(() -> {
+            if (cache.getView().getVersion() <= outdatedVersion) {
+                announcerId.complete(senderId);
+            }
+        });
+    }
+
+    private CompletableFuture<Void> awaitNewerVersion(PeerRequest request) {
+        return cache.awaitNewerVersion(request.getKnownVersion(), request.getWaitMillis());
+    }
+
+    private CompletableFuture<ByteString> respondWithUpdate(PeerRequest request, CompletableFuture<Void> ready) {
+        return ready.thenApply(
+                ignored -> cache.getUpdate(request.getKnownVersion()).toByteString());
+    }
+
+    private CompletableFuture<ByteString> failRequest(String reason) {
+        return CompletableFuture.failedFuture(new IOException(transport.getNodeId() + " " + reason));
+    }
+}

@@ -1,0 +1,253 @@
+package org.gridmarket.control;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardReplica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in cluster management. One thread follows the control state. A second reconciles the node's replicas and
+ * leaderships with it. A third changes the membership of the shards that the node leads, and a fourth their parameters.
+ */
+public final class ControlPlane implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
+    private static final long RECONCILE_INTERVAL_MILLIS = 500;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final String nodeId;
+    private final ControlCache cache;
+    private final ShardHost shardHost;
+    private final LocalReplicas replicas;
+    private final MembershipReconciler membership;
+    private final ParameterReconciler parameters;
+    private final FailureDetector failureDetector = new FailureDetector();
+    private final ControlPeers peers;
+    private final LeaderBalancer leaderBalancer;
+    private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
+    private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
+
+    private volatile boolean paused;
+    private volatile boolean serving;
+
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    public ControlPlane(
+            ControlDirectory directory,
+            ControlState initialState,
+            ControlCache cache,
+            NodeTransport transport,
+            ReplicationHost replication,
+            ShardHost shardHost) {
+        this.nodeId = transport.getNodeId();
+        this.cache = cache;
+        this.shardHost = shardHost;
+        replicas = new LocalReplicas(
+                nodeId,
+                directory,
+                shardHost,
+                () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
+        peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
+        membership = new MembershipReconciler(peers, createProposer());
+        parameters = new ParameterReconciler(createProposer());
+        leaderBalancer = new LeaderBalancer(nodeId, peers);
+    }
+
+    /** Updates the cache and starts the node's replicas. With an empty disk it blocks until a peer responds. */
+    public void start() throws IOException, InterruptedException {
+        ControlFollower follower = new ControlFollower(nodeId, cache, peers);
+        follower.catchUp();
+        replicas.startAssignedReplicas(getView());
+        threads.execute(() -> repeatStep(() -> followChanges(follower)));
+        threads.execute(() -> repeatStep(this::reconcileReplicas));
+        threads.execute(() -> repeatStep(this::reconcileMembership));
+        threads.execute(() -> repeatStep(this::reconcileParameters));
+    }
+
+    /** Records, for status reports, that the node accepts clients. */
+    public void markServing() {
+        serving = true;
+    }
+
+    /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+        applyPause();
+    }
+
+    /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
+    public ControlView replaceNode(String nodeId) throws InterruptedException {
+        return createProposer().updateState(view -> MembershipChanges.replaceNode(view, nodeId, this::isServing));
+    }
+
+    public ControlView getView() {
+        return cache.getView();
+    }
+
+    public ControlProposer createProposer() {
+        return new ControlProposer(cache, peers);
+    }
+
+    /** Returns this node's replicas by shard id. */
+    public Map<Integer, ReplicatedLog<?>> getLocalLogs() {
+        return replicas.getLogs();
+    }
+
+    /** Asks every node for its status. It does not need the control shard. */
+    CompletableFuture<ClusterStatus> collectStatus() {
+        ControlView view = getView();
+        List<CompletableFuture<NodeStatus>> responses = view.getState().getMembersList().stream()
+                .map(this::requestStatus)
+                .toList();
+        return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
+                .thenApply(ignored -> StatusReports.describeCluster(
+                        view, responses.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private CompletableFuture<NodeStatus> requestStatus(Member member) {
+        return peers.requestStatus(member.getId())
+                .exceptionally(failure -> NodeStatus.getDefaultInstance())
+                .thenApply(status -> status.toBuilder().setMember(member).build());
+    }
+
+    private NodeStatus describeNode() {
+        return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
+                .setPaused(paused)
+                .putAllParameterHashes(listLeaders().stream()
+                        .collect(Collectors.toMap(
+                                leader -> leader.getReplica().getShardId(),
+                                leader -> StatusReports.hashParameters(
+                                        leader.getState().getParameters()))))
+                .putAllRecoveryProblems(recoveryProblemsByShardId)
+                .build();
+    }
+
+    private void followChanges(ControlFollower follower) throws InterruptedException {
+        follower.followChanges();
+        if (getLocalLogs().values().stream().anyMatch(log -> log.getLeaderHint() == null)) {
+            follower.pollRandomMember();
+        }
+    }
+
+    /** Needs no control leader, so it never waits for one. */
+    private void reconcileReplicas() throws IOException, InterruptedException {
+        Thread.sleep(RECONCILE_INTERVAL_MILLIS);
+        replicas.startAssignedReplicas(getView());
+        applyPause();
+        for (Map.Entry<Integer, ReplicatedLog<?>> entry : getLocalLogs().entrySet()) {
+            leaderBalancer.checkShard(
+                    entry.getKey(), entry.getValue(), getView().getReplicaNodeIds(entry.getKey()));
+        }
+        replicas.deleteRetiredReplicas(getView(), peers);
+        recoveryProblemsByShardId = listLeaders().stream()
+                .collect(Collectors.toMap(
+                        leader -> leader.getReplica().getShardId(),
+                        leader -> StatusReports.describeRecovery(leader, getView())));
+    }
+
+    private void reconcileMembership() throws InterruptedException {
+        Thread.sleep(RECONCILE_INTERVAL_MILLIS);
+        Map<Integer, ReplicatedLog<?>> logs = getLocalLogs();
+
+        for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
+            membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
+        }
+        replaceDeadNodes(logs);
+    }
+
+    private void reconcileParameters() throws InterruptedException {
+        ControlView view = getView();
+        for (ShardLeader leader : listLeaders()) {
+            parameters.reconcileShard(leader, view);
+        }
+        try {
+            cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS)
+                    .get();
+        } catch (ExecutionException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private void replaceDeadNodes(Map<Integer, ReplicatedLog<?>> logs) throws InterruptedException {
+        List<String> deadNodeIds = failureDetector.listDeadNodeIds(
+                getView(), Maps.transformValues(logs, ReplicatedLog::getStatus), System.nanoTime());
+        for (String deadNodeId : deadNodeIds) {
+            if (MembershipChanges.listSpareIds(getView()).stream().anyMatch(this::isServing)
+                    && !peers.fetchStatus(deadNodeId).getReachable()) {
+                LOGGER.warn(
+                        "Replacing {}, which has been unreachable for {} s",
+                        deadNodeId,
+                        getView().getReplacementDelay().toSeconds());
+                replaceNode(deadNodeId);
+            }
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The next step repeats a snapshot that failed.
+    private synchronized void applyPause() {
+        for (ShardReplica replica : shardHost.listReplicas()) {
+            replica.setPaused(paused);
+            ReplicaStatus status = replica.getLog().getStatus();
+            boolean hasApplied = status.appliedIndex() == status.lastLogIndex();
+            if (paused && hasApplied && status.snapshotIndex() < status.lastLogIndex()) {
+                replica.getLog().takeSnapshot();
+            }
+        }
+    }
+
+    private boolean isServing(String nodeId) {
+        return peers.fetchStatus(nodeId).getServing();
+    }
+
+    private List<ShardLeader> listLeaders() {
+        return shardHost.listReplicas().stream()
+                .map(ShardReplica::findLeader)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void repeatStep(Step step) {
+        try {
+            while (!threads.isShutdown()) {
+                try {
+                    step.run();
+                } catch (IOException | RuntimeException exception) {
+                    LOGGER.error("A control step failed and will be repeated", exception);
+                    Thread.sleep(RECONCILE_INTERVAL_MILLIS);
+                }
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Stops the threads. The replication host closes the logs. */
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        MoreExecutors.shutdownAndAwaitTermination(threads, CLOSE_TIMEOUT);
+    }
+}

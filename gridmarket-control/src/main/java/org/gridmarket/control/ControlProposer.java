@@ -1,0 +1,82 @@
+package org.gridmarket.control;
+
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.protocol.control.ControlChange;
+
+/** Reads and changes the control state from any node, through the control shard's leader. Its methods block. */
+public final class ControlProposer {
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PROPAGATION_WAIT = Duration.ofSeconds(2);
+
+    private final ControlCache cache;
+    private final ControlPeers peers;
+    private final LeaderRequester requester;
+
+    ControlProposer(ControlCache cache, ControlPeers peers) {
+        this.cache = cache;
+        this.peers = peers;
+        requester = new LeaderRequester(
+                CellLayout.CONTROL_SHARD_ID, () -> cache.getView().getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID));
+    }
+
+    /** Returns a view that contains every change committed before the call. */
+    public ControlView readLatestView() throws InterruptedException {
+        return commitChange(ControlChanges.NONE);
+    }
+
+    /**
+     * Commits what {@code planner} returns until it returns {@link ControlChanges#NONE}, so a change that loses the
+     * compare-and-set is planned again. It then waits for the reachable nodes to have that version.
+     */
+    public ControlView updateState(Function<ControlView, ControlChange> planner) throws InterruptedException {
+        ControlView view = commitChanges(planner);
+        announceVersion(view).join();
+        return view;
+    }
+
+    /** Like {@link #updateState}, but returns at the commit, so that an unreachable node costs no timeout. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The announcement cannot fail.
+    public ControlView updateStateWithoutPropagationWait(Function<ControlView, ControlChange> planner)
+            throws InterruptedException {
+        ControlView view = commitChanges(planner);
+        announceVersion(view);
+        return view;
+    }
+
+    private ControlView commitChanges(Function<ControlView, ControlChange> planner) throws InterruptedException {
+        ControlView view = readLatestView();
+        for (ControlChange change = planner.apply(view);
+                !change.equals(ControlChanges.NONE);
+                change = planner.apply(view)) {
+            view = commitChange(change);
+        }
+        return view;
+    }
+
+    private ControlView commitChange(ControlChange change) throws InterruptedException {
+        try {
+            cache.applyUpdate(requester.sendRequest(nodeId -> peers.proposeChange(nodeId, change), LEADER_TIMEOUT));
+            return cache.getView();
+        } catch (TimeoutException exception) {
+            throw Status.UNAVAILABLE
+                    .withDescription(
+                            "the control shard has had no reachable leader for " + LEADER_TIMEOUT.toSeconds() + " s")
+                    .withCause(exception)
+                    .asRuntimeException();
+        }
+    }
+
+    /** Completes when each node has the version of {@code view}, or has timed out. */
+    private CompletableFuture<Void> announceVersion(ControlView view) {
+        CompletableFuture<?>[] responses = view.getNodeIds().stream()
+                .map(nodeId -> peers.requestStatus(nodeId, view.getVersion(), PROPAGATION_WAIT))
+                .toArray(CompletableFuture[]::new);
+        // An unreachable node fetches the change when it returns.
+        return CompletableFuture.allOf(responses).exceptionally(failure -> null);
+    }
+}

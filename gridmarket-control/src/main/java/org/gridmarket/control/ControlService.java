@@ -1,0 +1,173 @@
+package org.gridmarket.control;
+
+import com.google.common.base.Suppliers;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.TokenInterceptor;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.BeginLoadRequest;
+import org.gridmarket.protocol.control.ChangeResponse;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.CreateTokenResponse;
+import org.gridmarket.protocol.control.FinishLoadRequest;
+import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.ListTokensRequest;
+import org.gridmarket.protocol.control.ListTokensResponse;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.Token;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
+
+/** The {@code Control} gRPC service. A node runs its operator calls one at a time, off the event loop. */
+public final class ControlService extends ControlGrpc.ControlImplBase implements AutoCloseable {
+
+    /** A status costs a message to every node, so callers share one for this long per node. */
+    private static final long STATUS_CACHE_MILLIS_PER_NODE = 5;
+
+    private final ControlPlane control;
+    private final ControlProposer proposer;
+    private final GridClient client;
+    private final Supplier<CompletableFuture<ClusterStatus>> status;
+    private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
+
+    private interface OperatorCall<T> {
+        T run(MarketAdministration markets) throws InterruptedException;
+    }
+
+    public ControlService(ControlPlane control, GridClient client) {
+        this.control = control;
+        this.client = client;
+        proposer = control.createProposer();
+        long cacheMillis =
+                STATUS_CACHE_MILLIS_PER_NODE * control.getView().getNodeIds().size();
+        status = Suppliers.memoizeWithExpiration(control::collectStatus, Duration.ofMillis(cacheMillis))::get;
+    }
+
+    @Override
+    public void getClusterStatus(GetClusterStatusRequest request, StreamObserver<ClusterStatus> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireAllDevices();
+            return status.get();
+        });
+    }
+
+    @Override
+    public void getParameters(GetParametersRequest request, StreamObserver<Parameters> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireAllDevices();
+            return CompletableFuture.completedFuture(
+                    control.getView().getState().getParameters());
+        });
+    }
+
+    @Override
+    public void setParameters(Parameters overrides, StreamObserver<Parameters> observer) {
+        runOperatorCall(
+                observer,
+                markets -> markets.setParameters(overrides.getValuesMap())
+                        .getState()
+                        .getParameters());
+    }
+
+    @Override
+    public void beginLoad(BeginLoadRequest request, StreamObserver<Load> observer) {
+        runOperatorCall(observer, markets -> {
+            ControlView placed = proposer.updateState(
+                    view -> ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash()));
+            return placed.getState().getLoad();
+        });
+    }
+
+    @Override
+    public void finishLoad(FinishLoadRequest request, StreamObserver<ChangeResponse> observer) {
+        runOperatorCall(
+                observer,
+                markets -> toResponse(
+                        proposer.updateState(view -> ControlChanges.finishLoad(view, request.getScenarioHash()))));
+    }
+
+    @Override
+    public void addFeeder(AddFeederRequest request, StreamObserver<ChangeResponse> observer) {
+        runOperatorCall(observer, markets -> toResponse(markets.addFeeder(request)));
+    }
+
+    @Override
+    public void createToken(TokenScope scope, StreamObserver<CreateTokenResponse> observer) {
+        runOperatorCall(observer, markets -> {
+            String secret = Tokens.generateSecret();
+            Token token = Tokens.createToken(scope, secret);
+            proposer.updateState(view -> ControlChanges.createToken(view, token));
+            return CreateTokenResponse.newBuilder().setSecret(secret).build();
+        });
+    }
+
+    @Override
+    public void revokeToken(RevokeTokenRequest request, StreamObserver<ChangeResponse> observer) {
+        runOperatorCall(observer, markets -> {
+            if (proposer.readLatestView().findToken(request.getName()) == null) {
+                throw Status.NOT_FOUND
+                        .withDescription("token '" + request.getName() + "' is unknown")
+                        .asRuntimeException();
+            }
+            return toResponse(proposer.updateState(view -> ControlChanges.revokeToken(view, request.getName())));
+        });
+    }
+
+    @Override
+    public void listTokens(ListTokensRequest request, StreamObserver<ListTokensResponse> observer) {
+        runOperatorCall(observer, markets -> {
+            List<Token> tokens = proposer.readLatestView().getState().getTokensList();
+            return ListTokensResponse.newBuilder()
+                    .addAllTokens(tokens.stream().map(Token::getScope).toList())
+                    .build();
+        });
+    }
+
+    private <T> void runOperatorCall(StreamObserver<T> observer, OperatorCall<T> call) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get());
+            MarketAdministration markets = new MarketAdministration(control, proposer, callerClient.getOperations());
+            return CompletableFuture.supplyAsync(() -> runBlocking(call, markets), executor);
+        });
+    }
+
+    private static <T> T runBlocking(OperatorCall<T> call, MarketAdministration markets) {
+        try {
+            return call.run(markets);
+        } catch (ClientException exception) {
+            throw Status.UNAVAILABLE
+                    .withDescription(
+                            "the change has not reached every shard, so repeat the call: " + exception.getMessage())
+                    .asRuntimeException();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw Status.UNAVAILABLE
+                    .withDescription("the node is shutting down")
+                    .asRuntimeException();
+        }
+    }
+
+    private static ChangeResponse toResponse(ControlView view) {
+        return ChangeResponse.newBuilder().setControlVersion(view.getVersion()).build();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

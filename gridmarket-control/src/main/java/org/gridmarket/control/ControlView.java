@@ -1,0 +1,185 @@
+package org.gridmarket.control;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.control.Clock;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.Token;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of the control state, with indexes. */
+public final class ControlView {
+    public static final int FORMAT_VERSION = 1;
+
+    private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
+
+    private final ControlState state;
+    private final Map<String, Member> membersById;
+    private final Map<Integer, ShardAssignment> shardsById;
+    private final Map<String, MarketAssignment> marketsById;
+    private final Map<String, Token> tokensByName;
+    private final Map<ByteString, Caller> callersBySecretHash;
+
+    public ControlView(ControlState state) {
+        if (state.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("the control state has format version " + state.getFormatVersion()
+                    + "; this release reads version " + FORMAT_VERSION);
+        }
+        this.state = state;
+        membersById = indexByKey(state.getMembersList(), Member::getId);
+        shardsById = indexByKey(state.getShardsList(), ShardAssignment::getId);
+        marketsById = indexByKey(state.getMarketsList(), ControlView::getMarketId);
+        tokensByName = indexByKey(state.getTokensList(), ControlView::getTokenName);
+        callersBySecretHash = state.getTokensList().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Token::getSecretSha256, token -> Tokens.toCaller(token.getScope())));
+    }
+
+    /** Returns the next version, or this one if {@code change} is based on another version. */
+    public ControlView applyChange(ControlChange change) {
+        if (change.getBaseVersion() != getVersion()) {
+            return this;
+        }
+        ControlState.Builder next = state.toBuilder().addAllRemovedMemberIds(change.getRemovedMemberIdsList());
+        if (change.hasReplacementDelay()) {
+            next.setReplacementDelay(change.getReplacementDelay());
+        }
+        return new ControlView(next.setVersion(getVersion() + 1)
+                .clearMembers()
+                .addAllMembers(mergeElements(
+                        membersById, change.getMembersList(), Member::getId, change.getRemovedMemberIdsList()))
+                .clearShards()
+                .addAllShards(mergeElements(shardsById, change.getShardsList(), ShardAssignment::getId, List.of()))
+                .clearMarkets()
+                .addAllMarkets(mergeElements(marketsById, change.getMarketsList(), ControlView::getMarketId, List.of()))
+                .clearTokens()
+                .addAllTokens(mergeElements(
+                        tokensByName,
+                        change.getTokensList(),
+                        ControlView::getTokenName,
+                        change.getRemovedTokenNamesList()))
+                .setParameters(change.hasParameters() ? change.getParameters() : state.getParameters())
+                .setLoad(change.hasLoad() ? change.getLoad() : state.getLoad())
+                .build());
+    }
+
+    public ControlState getState() {
+        return state;
+    }
+
+    public long getVersion() {
+        return state.getVersion();
+    }
+
+    public @Nullable Member findMember(String nodeId) {
+        return membersById.get(nodeId);
+    }
+
+    public List<String> getNodeIds() {
+        return List.copyOf(membersById.keySet());
+    }
+
+    /** Returns the shard's nodes with the preferred leader first, or an empty list for an unknown shard. */
+    public List<String> getReplicaNodeIds(int shardId) {
+        return getShard(shardId).getReplicaNodeIdsList();
+    }
+
+    /** Returns an assignment without nodes for an unknown shard. */
+    public ShardAssignment getShard(int shardId) {
+        return shardsById.getOrDefault(shardId, ShardAssignment.getDefaultInstance());
+    }
+
+    /** Returns how long a node is unreachable before a spare replaces it, or zero if none ever does. */
+    public Duration getReplacementDelay() {
+        return Duration.ofSeconds(
+                state.hasReplacementDelay()
+                        ? state.getReplacementDelay().getSeconds()
+                        : DEFAULT_REPLACEMENT_DELAY_SECONDS);
+    }
+
+    public List<ShardAssignment> listShardsOfNode(String nodeId) {
+        return state.getShardsList().stream()
+                .filter(shard -> shard.getReplicaNodeIdsList().contains(nodeId))
+                .toList();
+    }
+
+    /** Returns the control shard's nodes, then the nodes that share a shard with {@code nodeId}, without that node. */
+    public List<String> listPeerIds(String nodeId) {
+        List<String> peerIds = new ArrayList<>(getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID));
+        // A random order spreads requests over the control shard, and bypasses a replica that is cut off from it.
+        Collections.shuffle(peerIds);
+        listShardsOfNode(nodeId).forEach(shard -> peerIds.addAll(shard.getReplicaNodeIdsList()));
+        return peerIds.stream()
+                .distinct()
+                .filter(peerId -> !peerId.equals(nodeId))
+                .toList();
+    }
+
+    /** Returns the shards that can hold markets. */
+    public List<Integer> getMarketShardIds() {
+        return shardsById.keySet().stream()
+                .filter(shardId -> shardId != CellLayout.CONTROL_SHARD_ID
+                        && !getShard(shardId).getForming())
+                .toList();
+    }
+
+    public @Nullable MarketAssignment findMarket(String marketId) {
+        return marketsById.get(marketId);
+    }
+
+    public @Nullable Token findToken(String name) {
+        return tokensByName.get(name);
+    }
+
+    public Map<ByteString, Caller> getCallersBySecretHash() {
+        return callersBySecretHash;
+    }
+
+    public MarketParameters getParameters() {
+        return MarketParameters.fromStoredValues(state.getParameters().getValuesMap());
+    }
+
+    public ClockDefinition getClock() {
+        Clock clock = state.getClock();
+        return new ClockDefinition(clock.getSimulated(), clock.getStartMillis(), clock.getSpeed());
+    }
+
+    private static String getMarketId(MarketAssignment assignment) {
+        return assignment.getMarket().getId();
+    }
+
+    private static String getTokenName(Token token) {
+        return token.getScope().getName();
+    }
+
+    private static <K, V> Map<K, V> indexByKey(List<V> elements, Function<V, K> keyFunction) {
+        Map<K, V> index = new LinkedHashMap<>();
+        elements.forEach(element -> index.put(keyFunction.apply(element), element));
+        return index;
+    }
+
+    private static <K, V> Collection<V> mergeElements(
+            Map<K, V> current, List<V> changedElements, Function<V, K> keyFunction, List<K> removedKeys) {
+        Map<K, V> merged = new LinkedHashMap<>(current);
+        merged.putAll(indexByKey(changedElements, keyFunction));
+        removedKeys.forEach(merged::remove);
+        return merged.values();
+    }
+}

@@ -1,0 +1,91 @@
+package org.gridmarket.control;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.Operations;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.MarketAssignment;
+
+/**
+ * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
+ * repeating an interrupted call completes it. The methods block.
+ */
+final class MarketAdministration {
+    private static final Duration PARAMETER_WAIT = Duration.ofSeconds(5);
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private final ControlPlane control;
+    private final ControlProposer proposer;
+    private final Operations operations;
+
+    MarketAdministration(ControlPlane control, ControlProposer proposer, Operations operations) {
+        this.control = control;
+        this.proposer = proposer;
+        this.operations = operations;
+    }
+
+    /** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
+    ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
+        ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
+        long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
+        while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        return latest;
+    }
+
+    private boolean hasOutdatedShard() {
+        return control.collectStatus().join().getShardsList().stream()
+                .anyMatch(shard -> shard.getProblemsList().contains(StatusReports.OUTDATED_PARAMETERS));
+    }
+
+    /** Attaches the feeder last, because its parent grants nothing from then until the feeder has reported. */
+    ControlView addFeeder(AddFeederRequest request) throws InterruptedException {
+        NetworkNode feeder = new NetworkNode(
+                request.getId(),
+                request.getParentId(),
+                NodeKind.FEEDER,
+                request.getImportLimitWatts(),
+                request.getExportLimitWatts());
+        List<BaseLoad> baseLoads = new TreeMap<>(request.getBaseLoadWattsMap())
+                .entrySet().stream()
+                        .map(entry -> new BaseLoad(entry.getKey(), entry.getValue()))
+                        .toList();
+        List<Operation> setup = List.of(
+                new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of()),
+                new Operation.SetBaseLoad(feeder.id(), baseLoads),
+                new Operation.OpenMarket(feeder.id()));
+        ControlView placed =
+                proposer.updateState(view -> ControlChanges.addFeeder(view, MarketDefinitions.fromNode(feeder, 0)));
+        Futures.await(operations.applyAll(setup));
+        Futures.await(operations.apply(new Operation.AddChild(request.getParentId(), feeder.id())));
+        return placed;
+    }
+
+    private List<String> findPathFromRoot(String parentId) throws InterruptedException {
+        ControlView view = proposer.readLatestView();
+        if (view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
+            throw new InvalidInputException("a feeder cannot be added before the cluster's load has finished");
+        }
+        Network network = MarketDefinitions.toNetwork(view.getState().getMarketsList().stream()
+                .map(MarketAssignment::getMarket)
+                .toList());
+        if (network.getNode(parentId).kind() == NodeKind.FEEDER) {
+            throw new InvalidInputException("parent '" + parentId + "' is a feeder, not a substation or a gsp");
+        }
+        List<String> path = new ArrayList<>(network.getAncestorIds(parentId));
+        path.add(parentId);
+        return path;
+    }
+}

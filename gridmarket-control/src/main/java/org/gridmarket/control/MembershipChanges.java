@@ -1,0 +1,173 @@
+package org.gridmarket.control;
+
+import com.google.common.net.InternetDomainName;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.control.AddNodesRequest;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.protocol.control.ShardAssignment;
+
+/** The rules for adding, replacing and removing nodes. The methods plan changes as {@link ControlChanges} does. */
+public final class MembershipChanges {
+    private static final int MAX_REPLACEMENT_DELAY_SECONDS = 7 * 24 * 3600;
+
+    private MembershipChanges() {}
+
+    public static ControlChange addNodes(ControlView view, AddNodesRequest request) {
+        List<Member> members = request.getMembersList();
+        if (view.getState().getMembersList().containsAll(members)) {
+            return ControlChanges.NONE;
+        }
+        Limits.checkRange("node count", (long) view.getNodeIds().size() + members.size(), 1, CellLayout.MAX_NODE_COUNT);
+        Set<String> usedIds = new HashSet<>(view.getNodeIds());
+        usedIds.addAll(view.getState().getRemovedMemberIdsList());
+        for (Member member : members) {
+            checkMember(member);
+            if (!usedIds.add(member.getId())) {
+                throw new InvalidInputException("node id '" + member.getId() + "' has been used before");
+            }
+        }
+        ControlChange.Builder change = ControlChanges.startChange(view).addAllMembers(members);
+        if (request.getFormCells()) {
+            change.addAllShards(CellLayout.assignNewCells(
+                    members.stream().map(Member::getId).toList(),
+                    view.getState().getShardsCount()));
+        }
+        return change.build();
+    }
+
+    public static ControlChange removeNode(ControlView view, String nodeId) {
+        if (view.getState().getRemovedMemberIdsList().contains(nodeId)) {
+            return ControlChanges.NONE;
+        }
+        requireMember(view, nodeId);
+        if (!view.listShardsOfNode(nodeId).isEmpty()) {
+            throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
+        }
+        return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+    }
+
+    public static ControlChange setReplacementDelay(ControlView view, ReplacementDelay delay) {
+        Limits.checkRange("replacement delay in seconds", delay.getSeconds(), 0, MAX_REPLACEMENT_DELAY_SECONDS);
+        return view.getReplacementDelay().toSeconds() == delay.getSeconds()
+                ? ControlChanges.NONE
+                : ControlChanges.startChange(view).setReplacementDelay(delay).build();
+    }
+
+    public static Member requireMember(ControlView view, String nodeId) {
+        Member member = view.findMember(nodeId);
+        if (member == null) {
+            throw new InvalidInputException("node '" + nodeId + "' is not in the cluster");
+        }
+        return member;
+    }
+
+    /** Gives all of a node's replicas to one spare, so that the cell stays three nodes. */
+    static ControlChange replaceNode(ControlView view, String nodeId, Predicate<String> isServing) {
+        requireMember(view, nodeId);
+        List<ShardAssignment> shards = view.listShardsOfNode(nodeId).stream()
+                .filter(shard -> listTargetIds(shard).contains(nodeId))
+                .toList();
+        if (shards.isEmpty()) {
+            return ControlChanges.NONE;
+        }
+        if (shards.stream().anyMatch(ShardAssignment::getForming)) {
+            // Its replicas are formatted with the assigned members, which must therefore not change.
+            throw new InvalidInputException(
+                    "node '" + nodeId + "' is in a cell that has not formed yet; start its three nodes first");
+        }
+        Set<String> cellHosts = listTargetIds(shards.get(0)).stream()
+                .map(id -> requireMember(view, id).getHost())
+                .collect(Collectors.toSet());
+        String spareId = listSpareIds(view).stream()
+                .sorted(Comparator.comparing(
+                        id -> cellHosts.contains(requireMember(view, id).getHost())))
+                .filter(isServing)
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "no spare node is up to replace '" + nodeId + "'; add and start one first"));
+        ControlChange.Builder change = ControlChanges.startChange(view);
+        shards.forEach(shard -> change.addShards(replaceReplica(shard, nodeId, spareId)));
+        return change.build();
+    }
+
+    /** Unassigns the retiring nodes of {@code shard}, unless its assignment has changed meanwhile. */
+    static ControlChange finishReplacement(ControlView view, ShardAssignment shard) {
+        if (shard.getRetiringNodeIdsCount() == 0
+                || !view.getShard(shard.getId()).equals(shard)) {
+            return ControlChanges.NONE;
+        }
+        return ControlChanges.startChange(view)
+                .addShards(assignNodes(shard, listTargetIds(shard), List.of()))
+                .build();
+    }
+
+    /** Opens a new shard to markets and clients, unless the parameters have changed since it received them. */
+    static ControlChange finishForming(ControlView view, int shardId, MarketParameters appliedParameters) {
+        ShardAssignment shard = view.getShard(shardId);
+        return shard.getForming() && view.getParameters().equals(appliedParameters)
+                ? ControlChanges.startChange(view)
+                        .addShards(shard.toBuilder().clearForming())
+                        .build()
+                : ControlChanges.NONE;
+    }
+
+    /** Returns the membership that the shard's Raft group should reach. */
+    static List<String> listTargetIds(ShardAssignment shard) {
+        return shard.getReplicaNodeIdsList().stream()
+                .filter(id -> !shard.getRetiringNodeIdsList().contains(id))
+                .toList();
+    }
+
+    /** A retiring node counts, so it can take its replicas back if its replacement dies. */
+    static List<String> listSpareIds(ControlView view) {
+        Set<String> assignedIds = new HashSet<>();
+        view.getState().getShardsList().forEach(shard -> assignedIds.addAll(listTargetIds(shard)));
+        return view.getNodeIds().stream()
+                .filter(id -> !assignedIds.contains(id))
+                .toList();
+    }
+
+    private static ShardAssignment replaceReplica(ShardAssignment shard, String nodeId, String spareId) {
+        List<String> targetIds = listTargetIds(shard).stream()
+                .map(id -> id.equals(nodeId) ? spareId : id)
+                .toList();
+        return assignNodes(
+                shard,
+                targetIds,
+                shard.getReplicaNodeIdsList().stream()
+                        .filter(id -> !targetIds.contains(id))
+                        .toList());
+    }
+
+    private static ShardAssignment assignNodes(
+            ShardAssignment shard, List<String> targetIds, List<String> retiringIds) {
+        return shard.toBuilder()
+                .clearReplicaNodeIds()
+                .addAllReplicaNodeIds(targetIds)
+                .addAllReplicaNodeIds(retiringIds)
+                .clearRetiringNodeIds()
+                .addAllRetiringNodeIds(retiringIds)
+                .build();
+    }
+
+    private static void checkMember(Member member) {
+        if (!InternetDomainName.isValid(member.getId())) {
+            throw new InvalidInputException("node id '" + member.getId() + "' is not a valid DNS name");
+        }
+        MemberAddresses.checkHost(member.getHost());
+        for (int port : List.of(member.getHttpPort(), member.getGrpcPort(), member.getPeerPort())) {
+            Limits.checkRange("port of " + member.getId(), port, 1, MemberAddresses.MAX_PORT);
+        }
+    }
+}

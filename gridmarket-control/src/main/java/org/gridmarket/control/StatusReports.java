@@ -1,0 +1,166 @@
+package org.gridmarket.control;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MoveStatus;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.shard.ShardLeader;
+
+/** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
+final class StatusReports {
+    static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
+
+    private StatusReports() {}
+
+    static NodeStatus describeNode(boolean serving, ControlCache cache, Map<Integer, ReplicatedLog<?>> logsByShardId) {
+        NodeStatus.Builder node = NodeStatus.newBuilder()
+                .setReachable(true)
+                .setServing(serving)
+                .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
+        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())));
+        return node.build();
+    }
+
+    static ClusterStatus describeCluster(ControlView view, List<NodeStatus> nodes) {
+        ControlState state = view.getState();
+        long parameterHash = hashParameters(view.getParameters());
+        Map<String, NodeStatus> nodesById =
+                nodes.stream().collect(Collectors.toMap(node -> node.getMember().getId(), node -> node));
+        Map<Integer, Integer> marketCounts = state.getMarketsList().stream()
+                .collect(Collectors.toMap(MarketAssignment::getShardId, market -> 1, Integer::sum));
+        ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
+                .setClusterId(state.getClusterId())
+                .setControlVersion(state.getVersion())
+                .setLoad(state.getLoad())
+                .setClock(state.getClock())
+                .addAllNodes(nodes)
+                .addAllRunningMoves(state.getMarketsList().stream()
+                        .map(MarketAssignment::getMove)
+                        .filter(MoveStatus::getRunning)
+                        .distinct()
+                        .toList());
+        for (ShardAssignment shard : state.getShardsList()) {
+            ShardStatus.Builder status = describeShard(shard, nodesById);
+            NodeStatus leaderNode = nodesById.getOrDefault(status.getLeaderNodeId(), NodeStatus.getDefaultInstance());
+            if (leaderNode.getParameterHashesOrDefault(shard.getId(), parameterHash) != parameterHash) {
+                status.addProblems(OUTDATED_PARAMETERS);
+            }
+            cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
+        }
+        return cluster.build();
+    }
+
+    static long hashParameters(MarketParameters parameters) {
+        return Arrays.stream(Parameter.values()).mapToLong(parameters::get).reduce(0, Hashing::combine);
+    }
+
+    static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
+        return node.getReplicasList().stream()
+                .filter(replica -> replica.getShardId() == shardId)
+                .findFirst();
+    }
+
+    /** Returns what a shard has left to do since it lost committed entries, or an empty string. */
+    static String describeRecovery(ShardLeader leader, ControlView view) {
+        if (ReplicaDirectories.countRecoveries(leader.getTerm()) == 0) {
+            return "";
+        }
+        Set<String> heldIds =
+                new HashSet<>(leader.getState().query(shard -> shard.queries().listMarketIds()));
+        for (MarketAssignment market : view.getState().getMarketsList()) {
+            boolean held = heldIds.contains(market.getMarket().getId());
+            if (held != (market.getShardId() == leader.getReplica().getShardId())
+                    && !market.getMove().getRunning()) {
+                return "market '" + market.getMarket().getId() + "' is "
+                        + (held ? "assigned to another shard" : "missing") + "; restore a backup";
+            }
+        }
+        int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
+        return count == 0 ? "" : count + " markets are reconciling their allowances";
+    }
+
+    private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {
+        boolean leader = status.state() == ReplicaStatus.State.LEADER;
+        boolean active = leader || status.state() == ReplicaStatus.State.FOLLOWER;
+        String stateName = status.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        return ReplicaReport.newBuilder()
+                .setShardId(shardId)
+                .setLeader(leader)
+                .setTerm(status.term())
+                .setAppliedIndex(status.appliedIndex())
+                .setLastLogIndex(status.lastLogIndex())
+                .setSnapshotIndex(status.snapshotIndex())
+                .addAllMemberNodeIds(status.members())
+                .setWaitingFor(
+                        active || !status.waitingFor().isEmpty()
+                                ? status.waitingFor()
+                                : "the end of the state '" + stateName + "'")
+                .addAllUnresponsiveNodeIds(leader ? status.unresponsiveMembers() : List.of())
+                .build();
+    }
+
+    private static ShardStatus.Builder describeShard(ShardAssignment shard, Map<String, NodeStatus> nodesById) {
+        ShardStatus.Builder status = ShardStatus.newBuilder().setAssignment(shard);
+        ReplicaReport leader = ReplicaReport.getDefaultInstance();
+        for (String nodeId : shard.getReplicaNodeIdsList()) {
+            NodeStatus node = nodesById.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
+            ReplicaReport replica = findReplica(node, shard.getId()).orElse(null);
+            if (replica == null) {
+                status.addProblems(nodeId + (node.getReachable() ? " has not started its replica" : " is unreachable"));
+            } else if (replica.getLeader() && replica.getTerm() > leader.getTerm()) {
+                leader = replica;
+                status.setLeaderNodeId(nodeId);
+            } else if (!replica.getWaitingFor().isEmpty()) {
+                status.addProblems(nodeId + " waits for " + replica.getWaitingFor());
+            }
+        }
+        for (String nodeId : leader.getUnresponsiveNodeIdsList()) {
+            if (status.getProblemsList().stream().noneMatch(problem -> problem.startsWith(nodeId + " "))) {
+                status.addProblems(nodeId + " does not respond to the leader");
+            }
+        }
+        NodeStatus leaderNode = nodesById.get(status.getLeaderNodeId());
+        return leaderNode == null
+                ? status.addProblems("no leader is elected")
+                : status.addAllProblems(listPendingChanges(shard, leader, leaderNode));
+    }
+
+    private static List<String> listPendingChanges(ShardAssignment shard, ReplicaReport leader, NodeStatus leaderNode) {
+        List<String> problems = new ArrayList<>();
+        for (String nodeId : shard.getReplicaNodeIdsList()) {
+            if (shard.getRetiringNodeIdsList().contains(nodeId)) {
+                problems.add(nodeId + " is being replaced");
+            } else if (leader.getMemberNodeIdsCount() > 0
+                    && !leader.getMemberNodeIdsList().contains(nodeId)) {
+                problems.add(nodeId + " has not joined yet");
+            }
+        }
+        if (shard.getForming()) {
+            problems.add("the shard is being created");
+        }
+        String recoveryProblem = leaderNode.getRecoveryProblemsOrDefault(shard.getId(), "");
+        if (!recoveryProblem.isEmpty()) {
+            problems.add(recoveryProblem);
+        }
+        return problems;
+    }
+}

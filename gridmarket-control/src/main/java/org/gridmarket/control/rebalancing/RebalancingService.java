@@ -1,0 +1,131 @@
+package org.gridmarket.control.rebalancing;
+
+import io.grpc.stub.StreamObserver;
+import java.util.Comparator;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.gridmarket.control.ControlCache;
+import org.gridmarket.control.ControlProposer;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.CpuTimes;
+import org.gridmarket.protocol.control.GetCpuTimesRequest;
+import org.gridmarket.protocol.control.GetMoveRequest;
+import org.gridmarket.protocol.control.ListMarketLoadsRequest;
+import org.gridmarket.protocol.control.ListMarketLoadsResponse;
+import org.gridmarket.protocol.control.ListRunningMovesRequest;
+import org.gridmarket.protocol.control.ListRunningMovesResponse;
+import org.gridmarket.protocol.control.MoveStatus;
+import org.gridmarket.protocol.control.RebalancingGrpc;
+import org.gridmarket.protocol.control.StartMoveRequest;
+import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
+
+/** The {@code Rebalancing} gRPC service. Its calls block, so they run off the event loop. */
+public final class RebalancingService extends RebalancingGrpc.RebalancingImplBase implements AutoCloseable {
+
+    private static final long NOT_PLANNED = -1;
+
+    private final ControlCache cache;
+    private final ChangeBatcher starts;
+    private final ShardHost shards;
+    private final ExecutorService executor = CallExecutors.createExecutor("rebalancing-call", 2);
+
+    public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards) {
+        this.cache = cache;
+        starts = new ChangeBatcher(proposer::updateStateWithoutPropagationWait);
+        this.shards = shards;
+    }
+
+    @Override
+    public void startMove(StartMoveRequest request, StreamObserver<MoveStatus> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
+            return starts.submitChange(view -> planStart(view, request, previousMoveId))
+                    .thenApply(view -> findLatestMove(view, request));
+        });
+    }
+
+    @Override
+    public void listRunningMoves(ListRunningMovesRequest request, StreamObserver<ListRunningMovesResponse> observer) {
+        runOperatorCall(
+                observer,
+                () -> ListRunningMovesResponse.newBuilder()
+                        .addAllMoveIds(MoveChanges.listRunningMoves(cache.getView()).stream()
+                                .map(MarketMove::getId)
+                                .toList())
+                        .build());
+    }
+
+    @Override
+    public void getMove(GetMoveRequest request, StreamObserver<MoveStatus> observer) {
+        runOperatorCall(
+                observer,
+                () -> MoveChanges.requireMarket(cache.getView(), request.getMarketId())
+                        .getMove());
+    }
+
+    @Override
+    public void listMarketLoads(ListMarketLoadsRequest request, StreamObserver<ListMarketLoadsResponse> observer) {
+        runOperatorCall(
+                observer,
+                () -> shards.requireLeader(request.getShardId())
+                        .getState()
+                        .query(view -> readCounters(view.queries())));
+    }
+
+    @Override
+    public void getCpuTimes(GetCpuTimesRequest request, StreamObserver<CpuTimes> observer) {
+        runOperatorCall(observer, CpuCores::readTimes);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        starts.close();
+    }
+
+    /** A move that has already failed when the proposer plans again must not start a second time. */
+    private static ControlChange planStart(ControlView view, StartMoveRequest request, AtomicLong previousMoveId) {
+        MoveStatus latest = findLatestMove(view, request);
+        previousMoveId.compareAndSet(NOT_PLANNED, latest.getId());
+        boolean hasFailed =
+                latest.getId() > previousMoveId.get() && !latest.getError().isEmpty();
+        return hasFailed ? ControlChange.getDefaultInstance() : MoveChanges.startMove(view, request);
+    }
+
+    private static MoveStatus findLatestMove(ControlView view, StartMoveRequest request) {
+        return request.getMarketIdsList().stream()
+                .map(id -> MoveChanges.requireMarket(view, id).getMove())
+                .filter(move -> move.getDestinationShardId() == request.getDestinationShardId())
+                .max(Comparator.comparingLong(MoveStatus::getId))
+                .orElse(MoveStatus.getDefaultInstance());
+    }
+
+    private static ListMarketLoadsResponse readCounters(ShardQueries queries) {
+        ListMarketLoadsResponse.Builder response = ListMarketLoadsResponse.newBuilder();
+        for (String marketId : queries.listMarketIds()) {
+            LongSummaryStatistics eventCounts = queries.summarizeEventCounts(marketId);
+            response.addMarketsBuilder()
+                    .setMarketId(marketId)
+                    .setDeviceCount(eventCounts.getCount())
+                    .setEventCount(eventCounts.getSum());
+        }
+        return response.build();
+    }
+
+    private <T> void runOperatorCall(StreamObserver<T> observer, Supplier<T> call) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            return CompletableFuture.supplyAsync(call, executor);
+        });
+    }
+}

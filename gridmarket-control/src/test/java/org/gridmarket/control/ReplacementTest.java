@@ -1,0 +1,57 @@
+package org.gridmarket.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.replication.ReplicaStatus;
+import org.junit.jupiter.api.Test;
+
+class ReplacementTest {
+    private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
+    private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final ControlView VIEW = new ControlView(ControlState.newBuilder()
+            .setFormatVersion(ControlView.FORMAT_VERSION)
+            .setVersion(1)
+            .addAllMembers(NODE_IDS.stream()
+                    .map(id -> Member.newBuilder().setId(id).setHost(id).build())
+                    .toList())
+            .addAllShards(CellLayout.assignShards(NODE_IDS, 0))
+            .build());
+
+    private final FailureDetector detector = new FailureDetector();
+
+    @Test
+    void onlyAnUninterruptedAbsenceFromALeaderCounts() {
+        assertThat(observeAbsence(ReplicaStatus.State.LEADER, 0)).isEmpty();
+        assertThat(observeAbsence(ReplicaStatus.State.PROBING, DELAY_NANOS)).isEmpty();
+        assertThat(observeAbsence(ReplicaStatus.State.LEADER, 2 * DELAY_NANOS)).isEmpty();
+        assertThat(observeAbsence(ReplicaStatus.State.LEADER, 3 * DELAY_NANOS - 1))
+                .isEmpty();
+        assertThat(observeAbsence(ReplicaStatus.State.LEADER, 3 * DELAY_NANOS)).containsExactly("c");
+    }
+
+    @Test
+    void replacementOfAReplacementKeepsEveryEarlierReplicaUntilItFinishes() {
+        ControlView first = VIEW.applyChange(MembershipChanges.replaceNode(VIEW, "c", id -> true));
+        ControlView second = first.applyChange(MembershipChanges.replaceNode(first, "d", "e"::equals));
+
+        assertThat(second.getReplicaNodeIds(1)).containsExactly("a", "b", "e", "d", "c");
+        assertThat(MembershipChanges.replaceNode(second, "d", id -> true)).isEqualTo(ControlChanges.NONE);
+        assertThat(MembershipChanges.finishReplacement(second, first.getShard(1)))
+                .isEqualTo(ControlChanges.NONE);
+        assertThat(second.applyChange(MembershipChanges.finishReplacement(second, second.getShard(1)))
+                        .getReplicaNodeIds(1))
+                .containsExactly("a", "b", "e");
+    }
+
+    private List<String> observeAbsence(ReplicaStatus.State state, long nowNanos) {
+        ReplicaStatus status =
+                new ReplicaStatus("shard-1", state, 1, "a", List.of("a", "b", "c"), List.of("c"), 1, 1, 0, "");
+        return detector.listDeadNodeIds(VIEW, Map.of(1, status), nowNanos);
+    }
+}

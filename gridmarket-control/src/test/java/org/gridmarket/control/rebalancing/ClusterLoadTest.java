@@ -1,0 +1,57 @@
+package org.gridmarket.control.rebalancing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Set;
+import org.gridmarket.protocol.control.CpuTimes;
+import org.junit.jupiter.api.Test;
+
+class ClusterLoadTest {
+    @Test
+    void aShardHasTheCapacityOfItsSlowestMachine() {
+        List<MachineLoad> machines = List.of(createMachine(1, 0.4), createMachine(2, 0.4), createMachine(2, 0.8));
+
+        // Half the speed leaves 0.3 after the fixed cost, against 0.8.
+        assertThat(estimateCapacities(1000, machines)).containsExactly(new double[] {1, 0.375}, within(0.01));
+    }
+
+    @Test
+    void aMachineThatIsBusierBecauseOfItsMarketsIsNotSlower() {
+        assertThat(estimateCapacities(3000, List.of(createMachine(1, 0.4), createMachine(2, 0.8))))
+                .containsExactly(new double[] {1, 1}, within(0.01));
+    }
+
+    @Test
+    void emptyIdleAndUnmeasuredMachinesHaveTheMedianCapacity() {
+        assertThat(estimateCapacities(0, List.of(createMachine(1, 0.6), createMachine(2, 0.02))))
+                .containsExactly(new double[] {1, 1}, within(0.01));
+        assertThat(estimateCapacities(1000, List.of(createMachine(1, 0.05), createMachine(2, 0.2))))
+                .containsExactly(1, 1);
+        assertThat(estimateCapacities(1000, List.of())).containsExactly(1, 1);
+    }
+
+    @Test
+    void stealTimeIsBusyAndOtherCoresAndGuestTimeDoNotCount() {
+        CpuTimes times = CpuCores.parseTimes(
+                List.of("cpu  9 9 9 9 9 9 9 9 9 9", "cpu1 1 2 4 8 16 32 64 128 256 512", "cpu10 9 9 9 9 9 9 9 9 9 9"),
+                List.of(1));
+
+        assertThat(times.getTotalTicks()).isEqualTo(255);
+        assertThat(times.getBusyTicks()).isEqualTo(255 - 8 - 16);
+    }
+
+    private static MachineLoad createMachine(int shardId, double utilization) {
+        return new MachineLoad(List.of(shardId), utilization);
+    }
+
+    private static double[] estimateCapacities(double secondEventsPerSecond, List<MachineLoad> machines) {
+        List<MarketLoad> markets = List.of(
+                new MarketLoad("a", "a", 1, 0, 1000, 0), new MarketLoad("b", "b", 2, 0, secondEventsPerSecond, 0));
+        return new ClusterLoad(Set.of(1, 2), markets, machines)
+                .estimateCapacities().values().stream()
+                        .mapToDouble(capacity -> capacity)
+                        .toArray();
+    }
+}

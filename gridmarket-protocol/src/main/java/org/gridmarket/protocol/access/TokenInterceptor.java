@@ -1,0 +1,119 @@
+package org.gridmarket.protocol.access;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Authenticates every gRPC call by its bearer token. It checks the token again for each message of a stream, in both
+ * directions, so a revocation also ends the streams that are already open.
+ */
+public final class TokenInterceptor implements ServerInterceptor {
+    /** The call's bearer token, for a service that calls other nodes on the caller's behalf. */
+    public static final Context.Key<String> SECRET_KEY = Context.key("gridmarket-token");
+
+    private static final Metadata.Key<String> AUTHORIZATION_HEADER =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+    private static final String SCHEME = "Bearer ";
+    private static final Status INVALID_TOKEN =
+            Status.UNAUTHENTICATED.withDescription("the bearer token is missing, unknown or revoked");
+
+    private final Supplier<Map<ByteString, Caller>> callersBySecretHash;
+
+    public TokenInterceptor(Supplier<Map<ByteString, Caller>> callersBySecretHash) {
+        this.callersBySecretHash = callersBySecretHash;
+    }
+
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+            ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+        String header = headers.get(AUTHORIZATION_HEADER);
+        String secret = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? header.substring(SCHEME.length()).strip()
+                : "";
+        ByteString secretHash = Tokens.hashSecret(secret);
+        Caller caller = callersBySecretHash.get().get(secretHash);
+        if (caller == null) {
+            call.close(INVALID_TOKEN, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        Context context = Context.current().withValues(Caller.CONTEXT_KEY, caller, SECRET_KEY, secret);
+        if (call.getMethodDescriptor().getType() == MethodType.UNARY) {
+            return Contexts.interceptCall(context, call, headers, next);
+        }
+        RevocableCall<I, O> revocableCall = new RevocableCall<>(call, secretHash);
+        return revocableCall.wrapListener(Contexts.interceptCall(context, revocableCall, headers, next));
+    }
+
+    /** A stream that closes itself at its first message after a revocation. The service sees a cancellation. */
+    private final class RevocableCall<I, O> extends SimpleForwardingServerCall<I, O> {
+        private final ByteString secretHash;
+        private boolean closed;
+        private volatile boolean revoked;
+
+        RevocableCall(ServerCall<I, O> call, ByteString secretHash) {
+            super(call);
+            this.secretHash = secretHash;
+        }
+
+        @Override
+        public synchronized void sendHeaders(Metadata headers) {
+            if (!revoked) {
+                super.sendHeaders(headers);
+            }
+        }
+
+        @Override
+        public synchronized void sendMessage(O message) {
+            if (!closeIfRevoked()) {
+                super.sendMessage(message);
+            }
+        }
+
+        @Override
+        public synchronized void close(Status status, Metadata trailers) {
+            if (!closed) {
+                closed = true;
+                super.close(status, trailers);
+            }
+        }
+
+        private boolean closeIfRevoked() {
+            if (!revoked && !callersBySecretHash.get().containsKey(secretHash)) {
+                revoked = true;
+                close(INVALID_TOKEN, new Metadata());
+            }
+            return revoked;
+        }
+
+        ServerCall.Listener<I> wrapListener(ServerCall.Listener<I> listener) {
+            return new SimpleForwardingServerCallListener<>(listener) {
+                @Override
+                public void onMessage(I message) {
+                    if (!closeIfRevoked()) {
+                        super.onMessage(message);
+                    }
+                }
+
+                @Override
+                public void onComplete() {
+                    if (revoked) {
+                        super.onCancel();
+                    } else {
+                        super.onComplete();
+                    }
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Bearer tokens, roles and rate limits, which the HTTP and gRPC listeners share. */
+package org.gridmarket.protocol.access;

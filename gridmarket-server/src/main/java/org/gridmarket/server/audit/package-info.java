@@ -1,2 +1,0 @@
-/** Replay and audit of a stopped cluster's logs. Neither modifies the cluster's files. */
-package org.gridmarket.server.audit;

@@ -1,2 +1,0 @@
-/** Limits that the HTTP and gRPC listeners share. */
-package org.gridmarket.server.limits;

@@ -1,2 +1,0 @@
-/** Pure functions that assign shards to nodes and markets to shards. */
-package org.gridmarket.server.placement;

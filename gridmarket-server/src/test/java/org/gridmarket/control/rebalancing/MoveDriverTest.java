@@ -1,0 +1,127 @@
+package org.gridmarket.control.rebalancing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.server.launcher.TestClusters;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MoveDriverTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aMoveCompletesAfterACrashAtEachStep() throws Exception {
+        int crashPoint = 0;
+        for (boolean crashed = true; crashed; crashPoint++) {
+            try (SimulatedCluster cluster = new SimulatedCluster(directory.resolve("crash-" + crashPoint))) {
+                cluster.setMillisPerCall(Duration.ofMinutes(1 + crashPoint % 5).toMillis());
+                crashed = false;
+                for (int destinationShardId : List.of(2, 1, 2)) {
+                    cluster.scheduleCrash(crashPoint);
+                    crashed |= cluster.moveMarkets(destinationShardId);
+                    assertThat(cluster.getAssignment().getMove().getError()).isEmpty();
+                    cluster.checkOwner(destinationShardId);
+                }
+            }
+        }
+        assertThat(crashPoint)
+                .as("crash points of a move with several deliveries")
+                .isGreaterThan(20);
+    }
+
+    @Test
+    void aMoveCarriesTheRetainedEventsWhenOlderOnesExpireMeanwhile() throws Exception {
+        boolean crashed = true;
+        for (int crashPoint = 0; crashed; crashPoint += 5) {
+            try (SimulatedCluster cluster = new SimulatedCluster(directory.resolve("crash-" + crashPoint))) {
+                cluster.setMillisPerCall(Duration.ofMinutes(2).toMillis());
+                cluster.setRetainedSegmentCount(1 + crashPoint % 3);
+                int expiredCount = 0;
+                crashed = false;
+                for (int destinationShardId : List.of(2, 1, 2)) {
+                    cluster.scheduleCrash(crashPoint);
+                    crashed |= cluster.moveMarkets(destinationShardId);
+                    assertThat(cluster.getAssignment().getMove().getError()).isEmpty();
+                    expiredCount = cluster.checkOwner(destinationShardId);
+                }
+                assertThat(expiredCount > 0).as("events have expired").isEqualTo(crashed);
+            }
+        }
+    }
+
+    @Test
+    void theSourceResumesAMarketThatTheDestinationRejects() throws Exception {
+        boolean crashed = true;
+        for (int crashPoint = 0; crashed; crashPoint++) {
+            try (SimulatedCluster cluster = new SimulatedCluster(directory.resolve("crash-" + crashPoint))) {
+                cluster.applyOperation(
+                        2,
+                        new Operation.AddMarket(
+                                new NetworkNode("other", "south", NodeKind.FEEDER, 1000, 1000),
+                                List.of("gsp", "south"),
+                                List.of()));
+                cluster.applyOperation(
+                        2,
+                        new Operation.EnrolDevices(
+                                "other",
+                                List.of(new Device("battery-1", "home", "other", DeviceKind.BATTERY, 1000, 1000))));
+                cluster.setMillisPerCall(Duration.ofMinutes(11).toMillis());
+                cluster.scheduleCrash(crashPoint);
+
+                crashed = cluster.moveMarkets(2);
+
+                assertThat(cluster.getAssignment().getMove().getError()).contains("device id 'battery-1'");
+                cluster.checkOwner(1);
+            }
+        }
+    }
+
+    @Test
+    void theSourceRefusesToCreateAMovedMarketAgain() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.moveMarkets(2);
+
+            ApplyOperationsResponse response =
+                    cluster.applyOperation(1, Operation.AddMarket.of(TestClusters.SCENARIO.getNetwork(), "north-1"));
+
+            assertThat(response.getMarketMoved()).isTrue();
+            List<String> marketIds =
+                    cluster.getState(1).query(view -> view.queries().listMarketIds());
+            assertThat(marketIds).containsExactly("gsp", "south", "south-1");
+        }
+    }
+
+    @Test
+    void aMoveToAnUnreachableShardFailsAndCanBeRepeated() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.setUnreachableShardId(2);
+            cluster.moveMarkets(2);
+            assertThat(cluster.getAssignment().getMove().getError()).isEqualTo("no leader");
+
+            // A deposed leader that did reach the destination may still send its freeze.
+            cluster.commitStep(
+                    1,
+                    HandoffStep.newBuilder()
+                            .setMoveId(cluster.getAssignment().getMove().getId())
+                            .setFreeze(MarketMove.newBuilder().addMarketIds("north-1"))
+                            .build());
+            cluster.checkOwner(1);
+
+            cluster.setUnreachableShardId(0);
+            cluster.moveMarkets(2);
+            cluster.checkOwner(2);
+        }
+    }
+}

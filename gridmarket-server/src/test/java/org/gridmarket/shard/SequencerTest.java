@@ -1,0 +1,255 @@
+package org.gridmarket.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.shard.clock.ManualTime;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Drives a sequencer on virtual time, against a log that applies 50,000 commands a second. */
+class SequencerTest {
+    private static final long COMMAND_NANOS = 20_000;
+    private static final int COMMAND_BYTES = 45;
+    private static final long COMMIT_MILLIS = 3;
+
+    private final ManualTime time = new ManualTime();
+    private final VirtualScheduler scheduler = new VirtualScheduler();
+    private final VirtualLog log = new VirtualLog();
+    private final Sequencer sequencer = new Sequencer(log, time, scheduler);
+    private final Map<String, Long> maxLatencyMillis = new HashMap<>();
+    private final Map<String, Integer> refusalCounts = new HashMap<>();
+
+    @BeforeEach
+    void startSequencer() {
+        sequencer.start();
+    }
+
+    @Test
+    void proposesASingleCommandWithoutDelay() {
+        runLoad(1100, 0);
+        offerBatch("single", 1);
+        runLoad(100, 0);
+
+        assertThat(maxLatencyMillis).containsEntry("single", COMMIT_MILLIS);
+    }
+
+    @Test
+    void decidesATenfoldHerdWithinCapacityInFewEntries() {
+        runLoad(2000, 4);
+        int entryCountBefore = log.entryCount;
+        runLoad(10_000, 40);
+
+        assertThat(refusalCounts).isEmpty();
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(60);
+        assertThat(log.entryCount - entryCountBefore).isBetween(400, 700);
+    }
+
+    @Test
+    void proposesAsAPacedClientsBatchArrives() {
+        for (int index = 0; index < 400; index++) {
+            offerBatch(index < 200 ? "warm-up" : "paced", 30);
+            runLoad(10, 0);
+        }
+
+        // At most one of the client's own intervals, the commit, and the apply time of two batches.
+        assertThat(maxLatencyMillis.get("paced")).isLessThanOrEqualTo(10 + COMMIT_MILLIS + 2);
+    }
+
+    @Test
+    void proposesFewerEntriesWhileTheyCommitSlowly() {
+        log.commitMillis = 25;
+        runLoad(3000, 4);
+        int entryCountBefore = log.entryCount;
+        runLoad(10_000, 4);
+
+        assertThat(log.entryCount - entryCountBefore).isBetween(250, 400);
+    }
+
+    @Test
+    void proposesFewerEntriesWhileTheNodeIsShortOfCpu() {
+        runLoad(10_000, 4);
+        int idleEntryCount = log.entryCount;
+        log.cpuUtilization = 0.9;
+        runLoad(10_000, 4);
+
+        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount / 2, idleEntryCount * 4 / 5);
+    }
+
+    @Test
+    void givesEachBatchOfAPacedClientOneEntryWithoutDelayDespiteJitter() {
+        runLoad(1000, 4);
+        assertThat(sequencer.getBatchIntervalNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(10));
+        log.cpuUtilization = 0.9;
+        runLoad(1000, 4);
+        int intervalMillis = (int) TimeUnit.NANOSECONDS.toMillis(sequencer.getBatchIntervalNanos());
+        assertThat(intervalMillis).isGreaterThan(30);
+        for (int index = 0; index < 20; index++) {
+            runLoad(intervalMillis, 0);
+            offerBatch("warm-up", 200);
+        }
+        runLoad(intervalMillis, 0);
+        int entryCountBefore = log.entryCount;
+
+        int[] jitterMillis = {0, 7, -14, 7, 0};
+        for (int index = 0; index < 100; index++) {
+            offerBatch("paced", 200);
+            runLoad(intervalMillis + jitterMillis[index % jitterMillis.length], 0);
+        }
+
+        assertThat(log.entryCount - entryCountBefore).isEqualTo(100);
+        assertThat(maxLatencyMillis).containsEntry("paced", COMMIT_MILLIS + 4);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(300);
+    }
+
+    @Test
+    void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
+        for (int second = 0; second < 10; second++) {
+            runLoad(1000, 500);
+            offerBatch("single", 1);
+        }
+        runLoad(5000, 0);
+
+        assertThat(refusalCounts).containsOnlyKeys("herd");
+        assertThat(log.maxQuoteAgeMillis).isLessThan(500);
+        assertThat(maxLatencyMillis.get("single")).isLessThan(250);
+        assertThat(sequencer.getQueuedCommandCount()).isZero();
+    }
+
+    @Test
+    void spacesOutTicksThatTakeLongerThanTheirInterval() {
+        log.tickCostMillis = 300;
+        runLoad(10_000, 4);
+        maxLatencyMillis.clear();
+        log.maxQuoteAgeMillis = 0;
+        runLoad(20_000, 4);
+
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(400);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(1000);
+    }
+
+    @Test
+    void failsQueuedBatchesWhenStopped() {
+        CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
+        sequencer.offerCommands("single", ScopedCommandBatch.getDefaultInstance(), 1, outcome);
+
+        sequencer.stop(new IllegalStateException("not the leader"));
+        runLoad(1000, 0);
+
+        assertThat(outcome).isCompletedExceptionally();
+        assertThat(log.entryCount).isZero();
+    }
+
+    private void runLoad(int durationMillis, int commandsPerMilli) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis++) {
+            if (commandsPerMilli > 0) {
+                offerBatch("herd", commandsPerMilli);
+            }
+            scheduler.runDueTask();
+            time.advance(1);
+            log.applyDueEntries();
+        }
+    }
+
+    private void offerBatch(String clientName, int commandCount) {
+        ScopedCommandBatch batch = ScopedCommandBatch.newBuilder()
+                .setCommands(ByteString.copyFrom(new byte[commandCount * COMMAND_BYTES]))
+                .build();
+        long sentMillis = time.getMonotonicMillis();
+        CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
+        var unused = outcome.thenRun(
+                () -> maxLatencyMillis.merge(clientName, time.getMonotonicMillis() - sentMillis, Math::max));
+        if (!sequencer.offerCommands(clientName, batch, commandCount, outcome)) {
+            refusalCounts.merge(clientName, 1, Integer::sum);
+        }
+    }
+
+    /** Holds the sequencer's one wake-up, and starts no thread. */
+    private final class VirtualScheduler extends ScheduledThreadPoolExecutor {
+        private Runnable task;
+        private long dueNanos = Long.MAX_VALUE;
+
+        VirtualScheduler() {
+            super(0);
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(Runnable command, long delay, TimeUnit unit) {
+            task = command;
+            dueNanos = time.getMonotonicNanos() + unit.toNanos(delay);
+            return null;
+        }
+
+        void runDueTask() {
+            while (dueNanos <= time.getMonotonicNanos()) {
+                dueNanos = Long.MAX_VALUE;
+                task.run();
+            }
+        }
+    }
+
+    private final class VirtualLog implements Sequencer.Environment {
+        private final NavigableMap<Long, Proposal> proposalsByAppliedNanos = new TreeMap<>();
+        private long busyUntilNanos;
+        private long tickMillis = time.getMonotonicMillis();
+        private long maxQuoteAgeMillis;
+        private int entryCount;
+        private long tickCostMillis;
+        private long commitMillis = COMMIT_MILLIS;
+        private double cpuUtilization;
+
+        @Override
+        public double getCpuUtilization() {
+            return cpuUtilization;
+        }
+
+        @Override
+        public OptionalLong findMarketMillis() {
+            return OptionalLong.of(0);
+        }
+
+        @Override
+        public void append(Proposal proposal) {
+            long committedNanos = time.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(commitMillis - 1);
+            busyUntilNanos = Math.max(busyUntilNanos, committedNanos)
+                    + 1
+                    + getTickNanos(proposal)
+                    + proposal.commandCount * COMMAND_NANOS;
+            proposalsByAppliedNanos.put(busyUntilNanos, proposal);
+            entryCount++;
+        }
+
+        private long getTickNanos(Proposal proposal) {
+            return proposal.entry.getTick() ? TimeUnit.MILLISECONDS.toNanos(tickCostMillis) : 0;
+        }
+
+        void applyDueEntries() {
+            maxQuoteAgeMillis = Math.max(maxQuoteAgeMillis, time.getMonotonicMillis() - tickMillis);
+            while (proposalsByAppliedNanos.floorKey(time.getMonotonicNanos()) != null) {
+                Proposal proposal = proposalsByAppliedNanos.pollFirstEntry().getValue();
+                tickMillis = proposal.entry.getTick() ? proposal.entry.getMonotonicMillis() : tickMillis;
+                List<BatchOutcome> outcomes = Collections.nCopies(proposal.entry.getCommandBatchesCount(), null);
+                proposal.complete(new EntryOutcome(
+                        null,
+                        List.of(),
+                        List.of(),
+                        outcomes,
+                        null,
+                        getTickNanos(proposal),
+                        proposal.commandCount * COMMAND_NANOS));
+            }
+        }
+    }
+}

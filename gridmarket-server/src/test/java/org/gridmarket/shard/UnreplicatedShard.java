@@ -1,0 +1,88 @@
+package org.gridmarket.shard;
+
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.replication.SnapshotSink;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.shard.history.History;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's real state, history and snapshots without a log or a thread: each entry commits at once. */
+public final class UnreplicatedShard implements AutoCloseable {
+    private static final long SEGMENT_BYTES = 1024;
+
+    private final Path directory;
+    private final ShardObserver observer;
+    private final List<MarketMessage> sentMessages = new ArrayList<>();
+    private ShardState state;
+    private long index;
+
+    public UnreplicatedShard(Path directory, ShardObserver observer) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.observer = observer;
+        state = loadState(null);
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    public EntryOutcome applyEntry(LogEntry.Builder entry) {
+        try {
+            index++;
+            EntryOutcome outcome =
+                    state.apply(index, 1, entry.setMonotonicMillis(index).build());
+            sentMessages.addAll(outcome.messages());
+            return outcome;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    public MessageBatch takeMessages() {
+        MessageBatch.Builder batch = MessageBatch.newBuilder();
+        sentMessages.forEach(message -> batch.addMessagesBuilder()
+                .setSenderId(message.senderId())
+                .setRecipientId(message.recipientId())
+                .setPayload(ByteString.copyFrom(message.payload())));
+        sentMessages.clear();
+        return batch.build();
+    }
+
+    /** Writes a snapshot with the events of the last {@code retainedSegmentCount} segments, and restarts from it. */
+    public void restartFromSnapshot(int retainedSegmentCount) throws IOException {
+        List<Path> retainedFiles = Lists.reverse(state.getHistory().listSegments()).stream()
+                .limit(retainedSegmentCount)
+                .map(History.Segment::file)
+                .toList();
+        new SnapshotWriter(state, false, reason -> {})
+                .writeTo(Reflection.newProxy(
+                        SnapshotSink.class,
+                        (proxy, method, arguments) -> method.getName().equals("isExpired")
+                                ? !retainedFiles.contains((Path) arguments[0])
+                                : directory));
+        state.close();
+        state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
+    }
+
+    @Override
+    public void close() throws IOException {
+        state.close();
+    }
+
+    private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
+        return new ShardState(
+                EntryApplier.load(snapshot, new SkippedInputs(), observer),
+                new History(directory.resolve("history"), SEGMENT_BYTES));
+    }
+}

@@ -1,0 +1,53 @@
+package org.gridmarket.shard.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.TestGrid.FAR_SHARD;
+import static org.gridmarket.shard.TestGrid.ROOT_SHARD;
+
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.shard.TestGrid;
+import org.junit.jupiter.api.Test;
+
+/** Shard 1 releases the root's headroom, and shard 2, whose clock lags, sells it at an earlier market time. */
+class FlowMergerTest {
+    private static final long SLOT_START_MILLIS = TestGrid.START_MILLIS + TestGrid.SLOT_MILLIS;
+    private static final long RELEASE_INDEX = 3;
+
+    @Test
+    void acceptsASaleThatTheReleaseCaused() {
+        assertThat(countOverloads(RELEASE_INDEX)).isZero();
+    }
+
+    @Test
+    void findsASaleThatDidNotWaitForTheRelease() {
+        assertThat(countOverloads(RELEASE_INDEX - 1)).isEqualTo(1);
+    }
+
+    private static long countOverloads(long sourceIndexOfSale) {
+        Violations violations = new Violations();
+        FlowMerger merger = new FlowMerger(TestGrid.SHARD_IDS, violations);
+        for (int shardId : TestGrid.SHARD_IDS) {
+            FlowStep setup = new FlowStep();
+            setup.operations.addAll(TestGrid.listSetupOperations(shardId));
+            merger.getInput(shardId).add(setup);
+        }
+        merger.getInput(ROOT_SHARD).add(createStep(2, 1000, "near", 200_000));
+        merger.getInput(ROOT_SHARD).add(createStep(RELEASE_INDEX, 9000, "near", -200_000));
+        FlowStep sale = createStep(2, 5000, "far", 200_000);
+        sale.sourceIndexesByShardId.put(ROOT_SHARD, sourceIndexOfSale);
+        merger.getInput(FAR_SHARD).add(sale);
+        TestGrid.SHARD_IDS.forEach(shardId -> merger.getInput(shardId).end());
+
+        merger.mergeAll();
+        return violations.getCount(Check.LIMITS);
+    }
+
+    private static FlowStep createStep(long index, long elapsedMillis, String feederId, long powerWatts) {
+        FlowStep step = new FlowStep();
+        step.index = index;
+        step.marketMillis = TestGrid.START_MILLIS + elapsedMillis;
+        step.addChange(feederId, SLOT_START_MILLIS, SLOT_START_MILLIS + TestGrid.SLOT_MILLIS, powerWatts);
+        return step;
+    }
+}

@@ -1,0 +1,59 @@
+package org.gridmarket.shard;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.protocol.v1.log.StateHashReport;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a replica's recent state hashes with its peers'. It is thread-safe. */
+final class DivergenceDetector {
+    private static final int RETAINED_HASH_COUNT = 16;
+
+    private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
+    private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
+
+    /**
+     * A checkpoint at which a peer has another hash.
+     *
+     * @param outvoted whether a majority of the replicas agree on another hash, so that this replica is the wrong one
+     */
+    record Divergence(long index, boolean outvoted) {}
+
+    synchronized void recordOwnHash(StateHash hash) {
+        if (ownHashes.size() == RETAINED_HASH_COUNT) {
+            ownHashes.remove();
+        }
+        ownHashes.add(hash);
+    }
+
+    /** Forgets the hashes of a state that has been replaced. */
+    synchronized void reset() {
+        ownHashes.clear();
+    }
+
+    synchronized StateHashReport createReport() {
+        return StateHashReport.newBuilder().addAllHashes(ownHashes).build();
+    }
+
+    /** Records a peer's report, and compares the latest reports of the {@code memberIds}. */
+    synchronized @Nullable Divergence compare(String peerId, StateHashReport report, List<String> memberIds) {
+        reportsByNodeId.put(peerId, report);
+        reportsByNodeId.keySet().retainAll(memberIds);
+        Map<StateHash, Integer> voteCounts = new HashMap<>();
+        for (StateHashReport peerReport : reportsByNodeId.values()) {
+            peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, 1, Integer::sum));
+        }
+        return voteCounts.entrySet().stream()
+                .filter(votes -> contradictsOwnHash(votes.getKey()))
+                .max(Map.Entry.comparingByValue())
+                .map(votes -> new Divergence(votes.getKey().getIndex(), 2 * votes.getValue() > memberIds.size()))
+                .orElse(null);
+    }
+
+    private boolean contradictsOwnHash(StateHash hash) {
+        return ownHashes.stream().anyMatch(own -> own.getIndex() == hash.getIndex() && own.getHash() != hash.getHash());
+    }
+}

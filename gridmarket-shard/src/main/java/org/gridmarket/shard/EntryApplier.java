@@ -1,0 +1,215 @@
+package org.gridmarket.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.shard.handoff.ShardHandoff;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a shard's log entries to its markets. It is deterministic, and does no I/O after loading, so live replicas,
+ * replay and audit all use it. It is not thread-safe.
+ */
+public final class EntryApplier {
+    private static final int TICKS_PER_CHECKPOINT = 4;
+    private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
+            .setLastSettlementPosition(DeviceEvent.NO_POSITION)
+            .build();
+
+    private final OutputCollector output;
+    private final InputGuard guard;
+    private final ShardObserver observer;
+    private final MarketShard markets;
+    private final ShardHandoff handoff;
+    private final BatchExecutor batchExecutor;
+    private long tickCount;
+    private int recoveryCount;
+    private long monotonicMillis;
+
+    private EntryApplier(
+            SnapshotHeader header,
+            @Nullable Iterable<ByteBuffer> chunks,
+            SkippedInputs skippedInputs,
+            ShardObserver observer) {
+        header.getSkippedInputs().getInputsList().forEach(skippedInputs::add);
+
+        this.observer = observer;
+        this.output = new OutputCollector(header, observer);
+        this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
+        this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
+        this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
+        this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
+        this.tickCount = header.getTickCount();
+        this.recoveryCount = header.getRecoveryCount();
+    }
+
+    /** Loads {@code snapshot}, or for null creates the state before the first entry. */
+    public static EntryApplier load(
+            @Nullable SnapshotSource snapshot, SkippedInputs skippedInputs, ShardObserver observer) throws IOException {
+        if (snapshot == null) {
+            return new EntryApplier(INITIAL_HEADER, null, skippedInputs, observer);
+        }
+        return SnapshotFile.read(
+                snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
+    }
+
+    /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */
+    public static LogEntry parseEntry(long index, ByteBuffer data, int rulesVersion) throws IOException {
+        LogEntry entry = LogEntry.parseFrom(data);
+        FormatVersions.check("log entry " + index, entry.getFormatVersion(), FormatVersions.LOG_ENTRY);
+        if (entry.getRulesVersion() != rulesVersion) {
+            throw new IOException("log entry " + index + " has rules version " + entry.getRulesVersion()
+                    + ", but this release executes version " + rulesVersion
+                    + "; start the release that wrote it, run 'gridmarket cluster pause', and then upgrade");
+        }
+        return entry;
+    }
+
+    /** Applies one entry. After an {@link EngineFailureException} this instance must not be used again. */
+    public EntryOutcome apply(long index, long term, LogEntry entry) {
+        output.startEntry();
+        guard.startEntry(index);
+        try {
+            if (!guard.admitNext()) {
+                // No input may execute on the stamps of an earlier entry.
+                return applyInputs(index, LogEntry.getDefaultInstance());
+            }
+            markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
+            monotonicMillis = entry.getMonotonicMillis();
+            if (ReplicaDirectories.countRecoveries(term) > recoveryCount) {
+                recoveryCount = ReplicaDirectories.countRecoveries(term);
+                markets.beginRecovery();
+                observer.onRecovery(markets.getQueries().getMarketMillis());
+            }
+            return applyInputs(index, entry);
+        } catch (RuntimeException exception) {
+            throw new EngineFailureException(index, guard.getStep(), exception);
+        }
+    }
+
+    public ShardView getView() {
+        return new ShardView(
+                markets.getQueries(),
+                handoff,
+                monotonicMillis,
+                tickCount,
+                output.getRecords().getEndPosition(),
+                output.getLastSettlementPosition(),
+                output.getSettledBeforeMillis());
+    }
+
+    SnapshotHeader startSnapshot(Consumer<ByteBuffer> sink) {
+        markets.startSnapshot(sink);
+        return guard.addToSnapshotHeader(output.createSnapshotHeader())
+                .setFormatVersion(FormatVersions.SNAPSHOT)
+                .setTickCount(tickCount)
+                .setHandoff(handoff.captureState())
+                .setRecoveryCount(recoveryCount)
+                .build();
+    }
+
+    boolean continueSnapshot(int marketCount) {
+        return markets.continueSnapshot(marketCount);
+    }
+
+    private EntryOutcome applyInputs(long index, LogEntry entry) {
+        for (MessageBatch batch : entry.getMessageBatchesList()) {
+            if (guard.admitNext()) {
+                markets.deliver(MessageRouter.decodeMessages(batch));
+            }
+        }
+        List<ApplyOperationsResponse> operationResults = new ArrayList<>();
+        entry.getOperationBatchesList().forEach(batch -> operationResults.add(applyOperations(batch)));
+        long tickStartNanos = System.nanoTime();
+        boolean isTick = entry.getTick() && guard.admitNext();
+        if (isTick) {
+            markets.tick();
+            tickCount++;
+        }
+        long commandStartNanos = System.nanoTime();
+        List<BatchOutcome> batchOutcomes = new ArrayList<>();
+        entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
+        long commandNanos = System.nanoTime() - commandStartNanos;
+        if (!batchOutcomes.isEmpty() && guard.admitNext()) {
+            markets.advancePriceRound();
+        }
+        handoff.settleEndedSlots();
+        output.finishEntry();
+        boolean isCheckpoint = isTick && tickCount % TICKS_PER_CHECKPOINT == 0;
+        StateHash stateHash = isCheckpoint ? computeStateHash(index) : null;
+        return new EntryOutcome(
+                output.getRecords(),
+                output.getMessages(),
+                operationResults,
+                batchOutcomes,
+                stateHash,
+                commandStartNanos - tickStartNanos,
+                commandNanos);
+    }
+
+    private ApplyOperationsResponse applyOperations(OperationBatch batch) {
+        if (batch.hasHandoffStep()) {
+            applyHandoffStep(batch.getHandoffStep());
+        }
+        ApplyOperationsResponse.Builder result = ApplyOperationsResponse.newBuilder();
+        for (ByteString bytes : batch.getOperationsList()) {
+            if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
+                return result.setError(InputGuard.QUARANTINE_MESSAGE).build();
+            }
+            try {
+                Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
+                if (operation instanceof Operation.OnMarket onMarket && handoff.hasDeparted(onMarket.marketId())) {
+                    return result.setMarketMoved(true)
+                            .setError("market '" + onMarket.marketId() + "' has left this shard")
+                            .build();
+                }
+                markets.apply(operation);
+                output.onOperation(operation, bytes);
+            } catch (InvalidInputException | InvalidProtocolBufferException exception) {
+                return result.setError(String.valueOf(exception.getMessage())).build();
+            }
+            result.setAppliedCount(result.getAppliedCount() + 1);
+        }
+        return result.build();
+    }
+
+    private void applyHandoffStep(HandoffStep step) {
+        if (guard.admitNext()) {
+            handoff.applyStep(step);
+        } else {
+            handoff.skipStep(step);
+        }
+    }
+
+    /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */
+    private StateHash computeStateHash(long index) {
+        List<String> marketIds = markets.getQueries().listMarketIds();
+        if (!marketIds.isEmpty() && guard.admitNext()) {
+            String marketId = marketIds.get((int) (tickCount / TICKS_PER_CHECKPOINT % marketIds.size()));
+            output.addToHash(ByteBuffer.wrap(markets.encodeMarket(marketId)));
+        }
+        return StateHash.newBuilder()
+                .setIndex(index)
+                .setHash(output.getRunningHash())
+                .build();
+    }
+}

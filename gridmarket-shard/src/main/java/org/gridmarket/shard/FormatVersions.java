@@ -1,0 +1,19 @@
+package org.gridmarket.shard;
+
+import java.io.IOException;
+
+/** The versions of a shard's stored formats. */
+final class FormatVersions {
+    static final int LOG_ENTRY = 1;
+    static final int SNAPSHOT = 1;
+    static final int SKIPPED_INPUTS = 1;
+
+    private FormatVersions() {}
+
+    static void check(String source, int actualVersion, int supportedVersion) throws IOException {
+        if (actualVersion != supportedVersion) {
+            throw new IOException(source + " has format version " + actualVersion + ", but this program reads version "
+                    + supportedVersion);
+        }
+    }
+}

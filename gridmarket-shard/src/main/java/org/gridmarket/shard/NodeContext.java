@@ -1,0 +1,20 @@
+package org.gridmarket.shard;
+
+import java.util.Collection;
+import java.util.concurrent.ScheduledExecutorService;
+import org.gridmarket.shard.clock.ClockExchange;
+import org.gridmarket.shard.clock.MarketClock;
+import org.gridmarket.shard.clock.TimeSource;
+
+/** What the replicas of a node share. {@code scheduler} has one thread, and {@code replicas} is a live view. */
+record NodeContext(
+        ShardRouting routing,
+        Collection<ShardReplica> replicas,
+        MessageRouter router,
+        MarketClock clock,
+        ClockExchange clockExchange,
+        TimeSource time,
+        CpuMeter cpu,
+        ScheduledExecutorService scheduler,
+        ShardObserver observer,
+        int rulesVersion) {}

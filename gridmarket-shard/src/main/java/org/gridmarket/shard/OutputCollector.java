@@ -1,0 +1,163 @@
+package org.gridmarket.shard;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.market.MarketMessage;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.ShardOutput;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.settlement.Posting;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.EventEncoder;
+import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.shard.handoff.HandoffOutput;
+import org.gridmarket.shard.history.RecordBuffer;
+import org.gridmarket.shard.history.RecordKind;
+import org.gridmarket.shard.history.SettlementHistory;
+
+/** Holds back the markets' output until their entry is wholly applied, and keeps a running hash of it. */
+final class OutputCollector implements ShardOutput, HandoffOutput {
+    private final ShardObserver observer;
+    private final EventEncoder encoder = new EventEncoder();
+    private final RecordBuffer records;
+    private final Map<Long, List<SettlementRow>> settledRowsBySlot = new TreeMap<>();
+    private List<MarketMessage> messages = new ArrayList<>();
+    private long lastSettlementPosition;
+    private long settledBeforeMillis;
+    private long runningHash;
+
+    OutputCollector(SnapshotHeader header, ShardObserver observer) {
+        this.observer = observer;
+        this.records = new RecordBuffer(header.getHistoryPosition());
+        this.lastSettlementPosition = header.getLastSettlementPosition();
+        this.settledBeforeMillis = header.getSettledBeforeMillis();
+        this.runningHash = header.getRunningHash();
+    }
+
+    SnapshotHeader.Builder createSnapshotHeader() {
+        return SnapshotHeader.newBuilder()
+                .setHistoryPosition(records.getEndPosition())
+                .setLastSettlementPosition(lastSettlementPosition)
+                .setSettledBeforeMillis(settledBeforeMillis)
+                .setRunningHash(runningHash);
+    }
+
+    void startEntry() {
+        records.advance();
+        messages = new ArrayList<>();
+    }
+
+    void onOperation(Operation operation, ByteString encoding) {
+        observer.onOperation(operation);
+        if (!(operation instanceof Operation.EnrolDevices)) {
+            records.append(RecordKind.OPERATION, DeviceEvent.NO_POSITION, encoding.toByteArray(), encoding.size());
+        }
+    }
+
+    @Override
+    public long onEvent(DeviceEvent event) {
+        observer.onEvent(event);
+        int length = encoder.encode(event);
+        return records.append(RecordKind.EVENT, event.getPreviousPosition(), encoder.getBytes(), length);
+    }
+
+    @Override
+    public void onMessage(MarketMessage message) {
+        messages.add(message);
+        addToHash(ByteBuffer.wrap(message.payload()));
+    }
+
+    @Override
+    public void onSettled(SettlementRow row) {
+        observer.onSettled(row);
+        settledRowsBySlot
+                .computeIfAbsent(row.slotStartMillis(), slot -> new ArrayList<>())
+                .add(row);
+    }
+
+    @Override
+    public boolean acceptsPostings() {
+        return observer.acceptsPostings();
+    }
+
+    @Override
+    public void onPosting(Posting posting) {
+        observer.onPosting(posting);
+    }
+
+    @Override
+    public long getHistoryPosition() {
+        return records.getEndPosition();
+    }
+
+    @Override
+    public long onCopiedEvent(long previousPosition, byte[] event) {
+        observer.onCopiedEvent(event, 0, event.length);
+        return records.append(RecordKind.COPIED_EVENT, previousPosition, event, event.length);
+    }
+
+    @Override
+    public void onMove(MoveRecord record) {
+        observer.onMove(record);
+        records.append(RecordKind.MOVE, DeviceEvent.NO_POSITION, record.toByteArray(), record.getSerializedSize());
+    }
+
+    @Override
+    public long flushSettlement() {
+        settledRowsBySlot.forEach((slotStartMillis, rows) -> {
+            lastSettlementPosition = SettlementHistory.appendSlot(
+                    records, lastSettlementPosition, rows, slotStartMillis < settledBeforeMillis);
+            raiseSettledBeforeMillis(slotStartMillis + 1);
+        });
+        settledRowsBySlot.clear();
+        return settledBeforeMillis;
+    }
+
+    @Override
+    public void raiseSettledBeforeMillis(long millis) {
+        settledBeforeMillis = Math.max(settledBeforeMillis, millis);
+    }
+
+    void finishEntry() {
+        flushSettlement();
+        addToHash(records.getBytes());
+    }
+
+    void addToHash(ByteBuffer bytes) {
+        runningHash = Hashing.combine(runningHash, hashBytes(bytes));
+    }
+
+    static long hashBytes(ByteBuffer bytes) {
+        long length = bytes.remaining();
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return length << Integer.SIZE | crc.getValue();
+    }
+
+    RecordBuffer getRecords() {
+        return records;
+    }
+
+    List<MarketMessage> getMessages() {
+        return messages;
+    }
+
+    long getLastSettlementPosition() {
+        return lastSettlementPosition;
+    }
+
+    long getSettledBeforeMillis() {
+        return settledBeforeMillis;
+    }
+
+    long getRunningHash() {
+        return runningHash;
+    }
+}

@@ -1,0 +1,269 @@
+package org.gridmarket.shard;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.shard.CommandQueue.Submission;
+import org.gridmarket.shard.clock.TimeSource;
+import org.gridmarket.shard.handoff.ShardHandoff;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns a shard's inputs into stamped log entries, for one period of leadership. It is thread-safe.
+ *
+ * <p>Ticks, messages, operations and commands each have their own queue and their own share of an entry. Commands and
+ * operations stop first when entries commit slowly, so they never hold up a tick. An {@code offer} method returns
+ * whether the input was admitted.
+ */
+final class Sequencer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
+
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 8;
+    private static final int MAX_ENTRIES_IN_FLIGHT_WITH_TICKS = 16;
+    private static final long QUEUE_BYTES = 16L << 20;
+    private static final long ENTRY_MESSAGE_BYTES = 2L << 20;
+    private static final long ENTRY_OPERATION_BYTES = 512L << 10;
+    private static final long ENTRY_COMMAND_BYTES = 1L << 20;
+
+    private final Environment environment;
+    private final TimeSource time;
+    private final ScheduledExecutorService scheduler;
+    private final BatchingPolicy policy = new BatchingPolicy();
+    private final ByteBoundedQueue<MessageBatch> messages =
+            new ByteBoundedQueue<>(QUEUE_BYTES, MessageBatch::getSerializedSize);
+    private final ByteBoundedQueue<OperationRequest> operations =
+            new ByteBoundedQueue<>(QUEUE_BYTES, request -> request.batch().getSerializedSize());
+    private final CommandQueue commands = new CommandQueue();
+    private @Nullable StateHash unloggedHash;
+    private @Nullable Future<?> wakeUp;
+    private long wakeUpNanos = NEVER;
+    private long nextTickNanos;
+    private long lastBatchNanos;
+    private long retryNanos;
+    private int inFlightEntryCount;
+    private int inFlightCommandCount;
+    private int inFlightOperationBatchCount;
+    private boolean stopped;
+
+    /** The clock and the log. */
+    interface Environment {
+        OptionalLong findMarketMillis();
+
+        default int getRulesVersion() {
+            return MarketShard.RULES_VERSION;
+        }
+
+        /** Returns the node's recent share of its cores, from 0 to 1. */
+        default double getCpuUtilization() {
+            return 0;
+        }
+
+        /** Appends the entry. The proposal is later either completed or failed. */
+        void append(Proposal proposal);
+    }
+
+    private record OperationRequest(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {}
+
+    /** {@code scheduler} must have one thread, which keeps the entries in the order of their stamps. */
+    Sequencer(Environment environment, TimeSource time, ScheduledExecutorService scheduler) {
+        this.environment = environment;
+        this.time = time;
+        this.scheduler = scheduler;
+    }
+
+    /** Proposes the term's first entry, which is a tick. */
+    synchronized void start() {
+        scheduleNextEntry();
+    }
+
+    synchronized boolean offerMessages(MessageBatch batch) {
+        return recordOffer(!stopped && messages.offer(batch), batch.getMessagesCount());
+    }
+
+    synchronized boolean offerOperations(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {
+        return recordOffer(!stopped && operations.offer(new OperationRequest(batch, result)), 1);
+    }
+
+    synchronized boolean offerCommands(
+            String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
+        lastBatchNanos = time.getMonotonicNanos();
+        Submission submission = new Submission(batch, commandCount, lastBatchNanos, outcome);
+        return recordOffer(!stopped && commands.offer(clientName, submission), commandCount);
+    }
+
+    /** Puts {@code hash} in the next entry. */
+    synchronized void logStateHash(StateHash hash) {
+        unloggedHash = hash;
+    }
+
+    synchronized long getBatchIntervalNanos() {
+        return policy.getBatchIntervalNanos();
+    }
+
+    synchronized long getQueuedCommandCount() {
+        return commands.getCommandCount();
+    }
+
+    /** Fails the queued inputs with {@code cause}. The log reports on those in flight. */
+    void stop(RuntimeException cause) {
+        List<OperationRequest> requests;
+        List<Submission> submissions;
+        synchronized (this) {
+            stopped = true;
+            requests = operations.take(Integer.MAX_VALUE);
+            submissions = commands.take(Integer.MAX_VALUE, Integer.MAX_VALUE);
+        }
+        requests.forEach(request -> request.result().completeExceptionally(cause));
+        submissions.forEach(submission -> submission.outcome().completeExceptionally(cause));
+    }
+
+    synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
+        policy.recordLatency(time.getMonotonicNanos()
+                - proposal.entry.getMonotonicMillis() * TimeSource.NANOS_PER_MILLI
+                - outcome.commandNanos());
+        if (proposal.entry.getTick()) {
+            policy.recordTickCost(outcome.tickNanos());
+            policy.recordCpuUtilization(environment.getCpuUtilization());
+        }
+        if (proposal.commandCount > 0) {
+            policy.recordCost(proposal.commandCount, outcome.commandNanos());
+        }
+        countInFlight(proposal, -1);
+    }
+
+    synchronized void onFailed(Proposal proposal) {
+        retryNanos = time.getMonotonicNanos() + RETRY_NANOS;
+        if (proposal.entry.getTick()) {
+            nextTickNanos = retryNanos;
+        }
+        countInFlight(proposal, -1);
+    }
+
+    private void countInFlight(Proposal proposal, int sign) {
+        inFlightEntryCount += sign;
+        inFlightCommandCount += sign * proposal.commandCount;
+        inFlightOperationBatchCount += sign * proposal.entry.getOperationBatchesCount();
+        scheduleNextEntry();
+    }
+
+    private boolean recordOffer(boolean admitted, int inputCount) {
+        if (admitted) {
+            policy.recordInputs(inputCount, time.getMonotonicNanos());
+            scheduleNextEntry();
+        }
+        return admitted;
+    }
+
+    private int getCommandLimit() {
+        return Math.min(policy.getEntryCommandLimit(), policy.getInFlightCommandLimit() - inFlightCommandCount);
+    }
+
+    private long getOperationByteLimit() {
+        return inFlightOperationBatchCount == 0 ? ENTRY_OPERATION_BYTES : 0;
+    }
+
+    private long computeDueNanos() {
+        if (stopped || inFlightEntryCount >= MAX_ENTRIES_IN_FLIGHT_WITH_TICKS) {
+            return NEVER;
+        }
+        boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
+        boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
+        long latestNanos = policy.getLatestEntryNanos();
+        // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the
+        // batches.
+        long dueNanos = Math.max(nextTickNanos, latestNanos);
+        if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
+            boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
+            // A batch has already waited in its client, so one that arrives near the nominal time waits no longer.
+            boolean hasTimelyBatch = lastBatchNanos >= policy.getEarliestEntryNanos();
+            dueNanos = isFull || hasTimelyBatch ? lastBatchNanos : latestNanos;
+        }
+        return Math.max(dueNanos, retryNanos);
+    }
+
+    private void scheduleNextEntry() {
+        long dueNanos = computeDueNanos();
+        if (dueNanos < wakeUpNanos) {
+            if (wakeUp != null) {
+                wakeUp.cancel(false);
+            }
+            wakeUpNanos = dueNanos;
+            wakeUp = scheduler.schedule(this::proposeIfDue, dueNanos - time.getMonotonicNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void proposeIfDue() {
+        Proposal proposal = takeProposal();
+        if (proposal == null) {
+            return;
+        }
+        try {
+            environment.append(proposal);
+        } catch (RuntimeException exception) {
+            LOGGER.error("Cannot append an entry of {} bytes", proposal.entry.getSerializedSize(), exception);
+            proposal.fail(exception);
+        }
+    }
+
+    private synchronized @Nullable Proposal takeProposal() {
+        wakeUpNanos = NEVER;
+        // Both stamps are read under the lock, so they are later than the arrival of every input in the entry.
+        long nowNanos = time.getMonotonicNanos();
+        OptionalLong marketMillis = environment.findMarketMillis();
+        if (marketMillis.isEmpty()) {
+            retryNanos = nowNanos + RETRY_NANOS;
+        }
+        if (computeDueNanos() > nowNanos) {
+            scheduleNextEntry();
+            return null;
+        }
+        Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos);
+        policy.recordEntry(nowNanos);
+        countInFlight(proposal, 1);
+        return proposal;
+    }
+
+    private Proposal buildProposal(long marketMillis, long nowNanos) {
+        LogEntry.Builder entry = LogEntry.newBuilder()
+                .setFormatVersion(FormatVersions.LOG_ENTRY)
+                .setRulesVersion(environment.getRulesVersion())
+                .setMarketMillis(marketMillis)
+                .setMonotonicMillis(nowNanos / TimeSource.NANOS_PER_MILLI)
+                .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));
+        if (nowNanos >= nextTickNanos) {
+            entry.setTick(true);
+            nextTickNanos = nowNanos + policy.getTickIntervalNanos();
+        }
+        if (unloggedHash != null) {
+            entry.setStateHash(unloggedHash);
+            unloggedHash = null;
+        }
+        List<OperationRequest> requests = operations.take(getOperationByteLimit());
+        for (OperationRequest request : requests) {
+            entry.addOperationBatches(request.batch());
+            entry.setTick(
+                    entry.getTick() || ShardHandoff.needsTick(request.batch().getHandoffStep()));
+        }
+        List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
+        submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
+        return new Proposal(
+                this,
+                entry.build(),
+                requests.stream().map(OperationRequest::result).toList(),
+                submissions);
+    }
+}

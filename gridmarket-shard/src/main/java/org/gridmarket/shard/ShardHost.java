@@ -1,0 +1,236 @@
+package org.gridmarket.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.protocol.v1.log.PeerMessage;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.transport.ChannelType;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.gridmarket.shard.clock.ClockExchange;
+import org.gridmarket.shard.clock.MarketClock;
+import org.gridmarket.shard.clock.TimeSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node's shard replicas and its market clock, on {@link ChannelType#SHARD}. It is thread-safe. */
+public final class ShardHost implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
+    private static final long CLOCK_POLL_MILLIS = 1000;
+    private static final long UNCONFIRMED_CLOCK_POLL_MILLIS = 100;
+    private static final long HASH_REPORT_MILLIS = 1000;
+
+    private final Path shardsDirectory;
+    private final NodeTransport transport;
+    private final ReplicationHost replication;
+    private final NodeContext node;
+    private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
+
+    public ShardHost(
+            Path shardsDirectory,
+            NodeTransport transport,
+            ReplicationHost replication,
+            ShardRouting routing,
+            ClockDefinition clockDefinition) {
+        this(
+                shardsDirectory,
+                transport,
+                replication,
+                routing,
+                clockDefinition,
+                TimeSource.SYSTEM,
+                ShardObserver.NONE,
+                MarketShard.RULES_VERSION);
+    }
+
+    /** Creates a host with replaceable machine clocks and rules version, and an observer of every replica's entries. */
+    public ShardHost(
+            Path shardsDirectory,
+            NodeTransport transport,
+            ReplicationHost replication,
+            ShardRouting routing,
+            ClockDefinition clockDefinition,
+            TimeSource time,
+            ShardObserver observer,
+            int rulesVersion) {
+        this.shardsDirectory = shardsDirectory;
+        this.transport = transport;
+        this.replication = replication;
+        MarketClock clock = MarketClock.create(clockDefinition, time);
+        ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
+        ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
+                1, new DefaultThreadFactory("sequencer", true), new ThreadPoolExecutor.DiscardPolicy());
+        MessageRouter router = new MessageRouter(routing, this::send, time);
+        this.node = new NodeContext(
+                routing,
+                replicasByShardId.values(),
+                router,
+                clock,
+                clockExchange,
+                time,
+                new CpuMeter(),
+                scheduler,
+                observer,
+                rulesVersion);
+        transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
+        schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
+        schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
+        schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, node.cpu()::takeSample);
+        schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
+    }
+
+    /** Starts this node's replica in the background, unless it runs. An empty directory recovers from the peers. */
+    public synchronized void startReplica(int shardId) {
+        if (!replicasByShardId.containsKey(shardId)) {
+            ShardReplica replica = new ShardReplica(shardId, ShardDirectory.of(shardsDirectory, shardId), node);
+            replica.start(replication);
+            replicasByShardId.put(shardId, replica);
+        }
+    }
+
+    /** Stops this node's replica, if it runs, and keeps its files. */
+    public synchronized void stopReplica(int shardId) {
+        ShardReplica replica = replicasByShardId.remove(shardId);
+        if (replica != null) {
+            replica.close();
+        }
+    }
+
+    public Path getShardsDirectory() {
+        return shardsDirectory;
+    }
+
+    public @Nullable ShardReplica findReplica(int shardId) {
+        return replicasByShardId.get(shardId);
+    }
+
+    /** Returns this node's replica, or throws {@link ReplicationException}. */
+    public ShardReplica requireReplica(int shardId) {
+        ShardReplica replica = findReplica(shardId);
+        if (replica == null) {
+            throw new ReplicationException(
+                    ReplicationException.Reason.NOT_LEADER, "this node has no replica of shard " + shardId);
+        }
+        return replica;
+    }
+
+    /** Returns this node's leadership of the shard, or throws {@link ReplicationException}. */
+    public ShardLeader requireLeader(int shardId) {
+        ShardReplica replica = requireReplica(shardId);
+        ShardLeader leader = replica.findLeader();
+        if (leader == null) {
+            throw replica.createNotLeaderException();
+        }
+        return leader;
+    }
+
+    /** Returns the running replicas by ascending shard id. */
+    public List<ShardReplica> listReplicas() {
+        return List.copyOf(replicasByShardId.values());
+    }
+
+    public MarketClock getClock() {
+        return node.clock();
+    }
+
+    @Override
+    public synchronized void close() {
+        replicasByShardId.keySet().forEach(this::stopReplica);
+        node.scheduler().shutdownNow();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
+    private void schedulePeriodically(long periodMillis, Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException exception) {
+                LOGGER.error("A periodic task of the shard host failed", exception);
+            }
+        };
+        node.scheduler().scheduleWithFixedDelay(guardedTask, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void sendHashReport(ShardReplica replica) {
+        PeerMessage report = PeerMessage.newBuilder()
+                .setShardId(replica.getShardId())
+                .setHashes(replica.createHashReport())
+                .build();
+        listPeerIds(replica).forEach(nodeId -> send(nodeId, report));
+    }
+
+    /** Also asks the replicas' peers, so that a node that can win an election can always stamp entries. */
+    private void confirmClock() {
+        if (node.clock().findMarketMillis().isEmpty()) {
+            node.clockExchange().pollPeers();
+            node.clockExchange()
+                    .pollNodes(listReplicas().stream()
+                            .flatMap(replica -> listPeerIds(replica).stream())
+                            .distinct()
+                            .toList());
+        }
+    }
+
+    private List<String> listPeerIds(ShardReplica replica) {
+        return node.routing().getReplicaNodeIds(replica.getShardId()).stream()
+                .filter(nodeId -> !nodeId.equals(transport.getNodeId()))
+                .toList();
+    }
+
+    private boolean send(String nodeId, PeerMessage message) {
+        if (!nodeId.equals(transport.getNodeId())) {
+            return transport.sendMessage(nodeId, ChannelType.SHARD, message.toByteString());
+        }
+        receive(nodeId, message);
+        return true;
+    }
+
+    private void parseAndReceive(String senderId, ByteString payload) {
+        try {
+            receive(senderId, PeerMessage.parseFrom(payload));
+        } catch (InvalidProtocolBufferException exception) {
+            LOGGER.warn("Node {} sent a malformed shard message", senderId, exception);
+        }
+    }
+
+    private void receive(String senderId, PeerMessage message) {
+        ShardReplica replica = findReplica(message.getShardId());
+        if (replica == null) {
+            return;
+        }
+        if (message.hasHashes()) {
+            replica.compareHashes(senderId, message.getHashes());
+        } else if (message.hasMessages()) {
+            receiveMarketMessages(senderId, replica, message);
+        }
+    }
+
+    /** A batch that finds no leader or a full queue is dropped: the markets repeat what is not acknowledged. */
+    private void receiveMarketMessages(String senderId, ShardReplica replica, PeerMessage message) {
+        if (!message.getForwarded()) {
+            node.router().recordLeader(message.getMessages().getSourceShardId(), senderId);
+        }
+        node.clock().observeStamp(message.getMessages().getSourceMarketMillis());
+        ShardLeader leader = replica.findLeader();
+        if (leader != null) {
+            leader.getSequencer().offerMessages(message.getMessages());
+            return;
+        }
+        String leaderId = replica.getLog().getLeaderHint();
+        if (leaderId != null && !message.getForwarded()) {
+            send(leaderId, message.toBuilder().setForwarded(true).build());
+        }
+    }
+}

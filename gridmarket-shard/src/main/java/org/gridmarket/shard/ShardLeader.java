@@ -1,0 +1,182 @@
+package org.gridmarket.shard;
+
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.shard.clock.TimeSource;
+import org.gridmarket.shard.history.SettlementIndex;
+import org.jspecify.annotations.Nullable;
+
+/** One period in which a replica leads its shard: the entry point for inputs and subscriptions. It is thread-safe. */
+public final class ShardLeader {
+    private final ShardReplica replica;
+    private final NodeContext node;
+    private final ShardState state;
+    private final long term;
+    private final Sequencer sequencer;
+    private final LongAdder refusedCommandCount;
+    private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Boolean> firstTick = new CompletableFuture<>();
+    private final SettlementIndex settlementIndex = new SettlementIndex();
+    private volatile long publishedPosition;
+    private volatile boolean stopped;
+
+    /** Follows a leader's progress. It is called on the apply thread, and must not block. */
+    public interface Listener {
+        void onEntryApplied(boolean isTick);
+
+        /** May be called more than once. */
+        void onLeaderStop();
+    }
+
+    ShardLeader(ShardReplica replica, NodeContext node, ShardState state, long term, LongAdder refusedCommandCount) {
+        this.replica = replica;
+        this.node = node;
+        this.state = state;
+        this.term = term;
+        this.refusedCommandCount = refusedCommandCount;
+        this.publishedPosition = state.getHistory().getEndPosition();
+        this.sequencer = new Sequencer(new SequencerEnvironment(), node.time(), node.scheduler());
+    }
+
+    public ShardReplica getReplica() {
+        return replica;
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    public SettlementIndex getSettlementIndex() {
+        return settlementIndex;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    /** Returns the end of the history as of the last entry whose outcomes have all been passed to their submitters. */
+    public long getPublishedPosition() {
+        return publishedPosition;
+    }
+
+    /**
+     * Queues a batch, or returns false under overload. {@code outcome} completes on the apply thread, in the order of a
+     * client's submissions, or fails if it is not known whether the batch will commit.
+     */
+    public boolean offerCommands(
+            String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
+        return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
+    }
+
+    /** Returns the time that a busy client should leave between its batches. */
+    public int getBatchIntervalMillis() {
+        return (int) (sequencer.getBatchIntervalNanos() / TimeSource.NANOS_PER_MILLI);
+    }
+
+    /** Counts a batch that was answered with a retry-after. */
+    public void countRefusal(int commandCount) {
+        refusedCommandCount.add(commandCount);
+    }
+
+    /** Queues operations, or returns false under overload. */
+    public boolean offerOperations(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {
+        return sequencer.offerOperations(batch, result) || failIfStopped(result);
+    }
+
+    /** Completes when this leader has issued a quote. Before that, the last stamp is from another node's clock. */
+    public CompletableFuture<?> awaitFirstTick() {
+        return firstTick;
+    }
+
+    /** Returns a market's quote with its present age. Call it only after the first tick. */
+    public @Nullable Quote findQuote(ShardView view, String marketId) {
+        if (stopped) {
+            throw replica.createNotLeaderException();
+        }
+        Quote quote = view.queries().findQuote(marketId);
+        if (quote == null) {
+            return null;
+        }
+        long elapsedMillis = node.time().getMonotonicMillis() - view.monotonicMillis();
+        return new Quote(
+                marketId, quote.version(), quote.ageMillis() + elapsedMillis, quote.boundaryAgeMillis(), quote.slots());
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+        if (stopped) {
+            listener.onLeaderStop();
+        }
+    }
+
+    public void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
+    Sequencer getSequencer() {
+        return sequencer;
+    }
+
+    /** Releases the output of a committed entry. */
+    void publish(long index, LogEntry entry, EntryOutcome outcome) {
+        node.router().sendMessages(replica.getShardId(), index, entry.getMarketMillis(), outcome.messages());
+        StateHash stateHash = outcome.stateHash();
+        if (stateHash != null) {
+            sequencer.logStateHash(stateHash);
+        }
+        publishedPosition = outcome.records().getEndPosition();
+        if (entry.getTick()) {
+            firstTick.complete(true);
+        }
+        listeners.forEach(listener -> listener.onEntryApplied(entry.getTick()));
+    }
+
+    void stop() {
+        stopped = true;
+        listeners.forEach(Listener::onLeaderStop);
+        sequencer.stop(replica.createNotLeaderException());
+        firstTick.completeExceptionally(replica.createNotLeaderException());
+    }
+
+    private boolean failIfStopped(CompletableFuture<?> future) {
+        return stopped && future.completeExceptionally(replica.createNotLeaderException());
+    }
+
+    private final class SequencerEnvironment implements Sequencer.Environment {
+        @Override
+        public int getRulesVersion() {
+            return node.rulesVersion();
+        }
+
+        @Override
+        public double getCpuUtilization() {
+            return node.cpu().getUtilization();
+        }
+
+        @Override
+        public OptionalLong findMarketMillis() {
+            if (replica.isPaused()) {
+                return OptionalLong.empty();
+            }
+            if (node.routing().isClockStarted() && node.clock().resume()) {
+                node.clockExchange().pollPeers();
+            }
+            return node.clock().findMarketMillis();
+        }
+
+        @Override
+        public void append(Proposal proposal) {
+            replica.getLog().append(ByteBuffer.wrap(proposal.entry.toByteArray()), term, proposal);
+        }
+    }
+}

@@ -1,0 +1,320 @@
+package org.gridmarket.shard;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.protocol.v1.log.StateHashReport;
+import org.gridmarket.replication.BackgroundRunner;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.replication.SnapshotTask;
+import org.gridmarket.replication.StateMachine;
+import org.gridmarket.shard.history.History;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's replica of one shard. It connects the replicated log to the markets, and is thread-safe. */
+public final class ShardReplica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+    private static final long SLOW_ENTRY_MILLIS = 500;
+
+    /** About 15 s of entries under load, so that a leader keeps its priority through a herd; see journal/order-path.md. */
+    private static final long MAX_BACKGROUND_LAG_ENTRIES = 500;
+
+    private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
+
+    private final int shardId;
+    private final ShardDirectory directory;
+    private final NodeContext node;
+
+    /** A future, because the log can call back before {@link ReplicationHost#openLog} has returned it. */
+    private final CompletableFuture<ReplicatedLog<Proposal>> log = new CompletableFuture<>();
+
+    private final DivergenceDetector divergenceDetector = new DivergenceDetector();
+    private final LongAdder entryCount = new LongAdder();
+    private final LongAdder commandCount = new LongAdder();
+    private final LongAdder applyNanos = new LongAdder();
+    private final LongAdder refusedCommandCount = new LongAdder();
+    private volatile @Nullable ShardState state;
+    private volatile @Nullable ShardLeader leader;
+    private volatile boolean diverged;
+    private volatile boolean paused;
+
+    ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
+        this.shardId = shardId;
+        this.directory = directory;
+        this.node = node;
+    }
+
+    void start(ReplicationHost replication) {
+        log.complete(replication.openLog(
+                "shard-" + shardId,
+                directory.getLogDirectory(),
+                () -> node.routing().getReplicaNodeIds(shardId),
+                new LogCallbacks(replication.getOptions().snapshotLogBytes() / 2)));
+    }
+
+    public int getShardId() {
+        return shardId;
+    }
+
+    public ReplicatedLog<Proposal> getLog() {
+        return log.join();
+    }
+
+    /** Returns the present leadership of this replica, or null if it does not lead. */
+    public @Nullable ShardLeader findLeader() {
+        return leader;
+    }
+
+    public long getMinRoutingVersion() {
+        ShardState currentState = state;
+        return currentState == null ? 0 : currentState.getMinRoutingVersion();
+    }
+
+    /** Sets whether this replica proposes no entries when it leads. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    public ShardLoad getLoad() {
+        ShardLeader currentLeader = leader;
+        ShardState currentState = state;
+        return new ShardLoad(
+                entryCount.sum(),
+                commandCount.sum(),
+                applyNanos.sum(),
+                refusedCommandCount.sum(),
+                currentLeader == null ? 0 : currentLeader.getSequencer().getQueuedCommandCount(),
+                currentState == null ? 0 : currentState.getHistory().getEndPosition());
+    }
+
+    ReplicationException createNotLeaderException() {
+        return new ReplicationException(
+                ReplicationException.Reason.NOT_LEADER, "this node does not lead shard " + shardId);
+    }
+
+    StateHashReport createHashReport() {
+        return divergenceDetector.createReport();
+    }
+
+    void compareHashes(String peerId, StateHashReport report) {
+        DivergenceDetector.Divergence divergence =
+                divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId));
+        if (divergence == null) {
+            return;
+        }
+        LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
+        if (divergence.outvoted()) {
+            diverged = true;
+            divergenceDetector.reset();
+            getLog().reportCorruption("the state hash at entry " + divergence.index() + " differs from the majority's");
+        }
+    }
+
+    void close() {
+        getLog().close();
+        try {
+            closeState();
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot close the history of shard {}", shardId, exception);
+        }
+    }
+
+    private boolean isLaggingFollower() {
+        if (leader != null) {
+            return false;
+        }
+        ReplicaStatus status = getLog().getStatus();
+        return status.state() != ReplicaStatus.State.FOLLOWER
+                || status.lastLogIndex() - status.appliedIndex() > MAX_BACKGROUND_LAG_ENTRIES;
+    }
+
+    private void closeState() throws IOException {
+        ShardState currentState = state;
+        if (currentState != null) {
+            currentState.close();
+        }
+    }
+
+    private final class LogCallbacks implements StateMachine<Proposal> {
+        private final long historySegmentBytes;
+        private final BackgroundRunner backgroundRunner = new BackgroundRunner("apply");
+        private final PriorityBudget priorityBudget = new PriorityBudget(System.nanoTime());
+        private SkippedInputs skippedInputs = new SkippedInputs();
+
+        LogCallbacks(long historySegmentBytes) {
+            this.historySegmentBytes = historySegmentBytes;
+        }
+
+        @Override
+        public void restore(@Nullable SnapshotSource snapshot) throws IOException {
+            closeState();
+            divergenceDetector.reset();
+            Path skippedInputsFile = directory.getSkippedInputsFile();
+            if (diverged) {
+                // An input that failed on this replica alone may be the cause.
+                Files.deleteIfExists(skippedInputsFile);
+                diverged = false;
+            }
+            skippedInputs = SkippedInputs.load(List.of(skippedInputsFile));
+            Path historyDirectory = Files.createDirectories(directory.getHistoryDirectory());
+            if (snapshot == null) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(historyDirectory)) {
+                    for (Path file : files) {
+                        Files.delete(file);
+                    }
+                }
+            } else {
+                snapshot.restoreAppendOnlyFiles(historyDirectory);
+            }
+            EntryApplier applier = EntryApplier.load(snapshot, skippedInputs, node.observer());
+            if (skippedInputs.getCount() > 0) {
+                skippedInputs.save(skippedInputsFile);
+            }
+            node.clock().observeStamp(applier.getView().queries().getMarketMillis());
+            state = new ShardState(applier, new History(historyDirectory, historySegmentBytes));
+        }
+
+        @Override
+        public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
+            long startNanos = System.nanoTime();
+            LogEntry entry =
+                    proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
+            EntryOutcome outcome;
+            try {
+                outcome = hasPriority(entry)
+                        ? applyOrRecordFailure(index, term, entry)
+                        : backgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
+            } catch (IOException | RuntimeException exception) {
+                if (proposal != null) {
+                    proposal.fail(createNotLeaderException());
+                }
+                throw exception;
+            }
+            node.clock().observeStamp(entry.getMarketMillis());
+            StateHash stateHash = outcome.stateHash();
+            if (stateHash != null) {
+                divergenceDetector.recordOwnHash(stateHash);
+            }
+            if (proposal != null) {
+                proposal.complete(outcome);
+            }
+            ShardLeader currentLeader = leader;
+            if (currentLeader != null) {
+                currentLeader.publish(index, entry, outcome);
+            }
+            recordLoad(index, outcome, System.nanoTime() - startNanos);
+        }
+
+        /**
+         * A leader has priority until another replica of the node lags, and then only for ticks and within its budget.
+         * The follower is not raised instead, because a thread that is inside a long entry cannot raise its own, and would
+         * starve. An elected replica that has yet to apply its log always has priority, because its clients wait for that.
+         */
+        private boolean hasPriority(LogEntry entry) {
+            if (leader == null) {
+                return log.isDone() && getLog().isElected();
+            }
+            return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower)
+                    || priorityBudget.recordUsage(BackgroundRunner.getThreadCpuNanos(), System.nanoTime())
+                    || entry.getTick();
+        }
+
+        private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
+            entryCount.increment();
+            commandCount.add(outcome.getCommandCount());
+            applyNanos.add(elapsedNanos);
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
+            if (elapsedMillis > SLOW_ENTRY_MILLIS) {
+                LOGGER.warn(
+                        "Entry {} of shard {} took {} ms, of which {} ms for {} commands",
+                        index,
+                        shardId,
+                        elapsedMillis,
+                        TimeUnit.NANOSECONDS.toMillis(outcome.commandNanos()),
+                        outcome.getCommandCount());
+            }
+        }
+
+        /** An exception from here makes the log restore the last snapshot and apply the entries after it again. */
+        private EntryOutcome applyOrRecordFailure(long index, long term, LogEntry entry) throws IOException {
+            try {
+                return Objects.requireNonNull(state).apply(index, term, entry);
+            } catch (EngineFailureException exception) {
+                LOGGER.error("Shard {} rebuilds its state without the input that failed", shardId, exception);
+                skippedInputs.add(exception.getInput());
+                skippedInputs.save(directory.getSkippedInputsFile());
+                throw exception;
+            }
+        }
+
+        @Override
+        public boolean prefersBatchedApply() {
+            return node.cpu().getUtilization() > BATCHED_APPLY_CPU_UTILIZATION;
+        }
+
+        @Override
+        public int getRulesVersion() {
+            return node.rulesVersion();
+        }
+
+        @Override
+        public SnapshotTask captureSnapshot() {
+            return new SnapshotWriter(
+                    Objects.requireNonNull(state),
+                    /* defersWrites= */ leader != null,
+                    reason -> getLog().reportCorruption(reason));
+        }
+
+        @Override
+        public void onLeaderStart(long term) {
+            ShardLeader newLeader =
+                    new ShardLeader(ShardReplica.this, node, Objects.requireNonNull(state), term, refusedCommandCount);
+            synchronized (this) {
+                leader = newLeader;
+            }
+            newLeader.getSequencer().start();
+        }
+
+        @Override
+        public void onLeaderStop() {
+            onTermEnd(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void onTermEnd(long term) {
+            ShardLeader oldLeader;
+            synchronized (this) {
+                oldLeader = leader;
+                if (oldLeader == null || oldLeader.getTerm() > term) {
+                    return;
+                }
+                leader = null;
+            }
+            oldLeader.stop();
+        }
+
+        @Override
+        public void onAppendFailed(Proposal proposal, ReplicationException cause) {
+            proposal.fail(cause);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package org.gridmarket.shard;
+
+import java.util.List;
+
+/** The node's cached view of placement. Its methods are called on the apply thread, so they must not block. */
+public interface ShardRouting {
+    int NO_SHARD = -1;
+
+    /** Returns the shard that hosts {@code marketId}, or {@link #NO_SHARD}. */
+    int findShardId(String marketId);
+
+    /** Returns the nodes that hold a replica of {@code shardId}, or an empty list for an unknown shard. */
+    List<String> getReplicaNodeIds(int shardId);
+
+    /** Returns every node of the cluster, this one included, in the same order on all nodes. */
+    List<String> getNodeIds();
+
+    /** Returns whether the cluster is loaded. Until then a simulated clock stays at its start. */
+    boolean isClockStarted();
+}

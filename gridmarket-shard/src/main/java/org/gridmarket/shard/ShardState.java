@@ -1,0 +1,109 @@
+package org.gridmarket.shard;
+
+import java.io.IOException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.shard.handoff.ShardHandoff;
+import org.gridmarket.shard.history.DeviceHistory;
+import org.gridmarket.shard.history.History;
+import org.jspecify.annotations.Nullable;
+
+/** A live replica's markets and history, from one restore to the next. It is thread-safe. */
+public final class ShardState {
+    /** Taken once per entry or query. It is fair, so neither a backlog of entries nor of queries starves the other. */
+    private final ReentrantLock lock = new ReentrantLock(true);
+
+    private final History history;
+    private final DeviceHistory deviceHistory;
+    private final ShardHandoff handoff;
+    private @Nullable EntryApplier applier;
+    private volatile MarketParameters parameters;
+
+    ShardState(EntryApplier applier, History history) {
+        this.applier = applier;
+        this.handoff = applier.getView().handoff();
+        this.parameters = applier.getView().queries().getParameters();
+        this.history = history;
+        this.deviceHistory = new DeviceHistory(history);
+    }
+
+    public HandoffProgress getHandoffProgress() {
+        return handoff.getProgress();
+    }
+
+    public long getMinRoutingVersion() {
+        return handoff.getMinRoutingVersion();
+    }
+
+    /** Returns the parameters as of the last applied entry. It takes no lock. */
+    public MarketParameters getParameters() {
+        return parameters;
+    }
+
+    public History getHistory() {
+        return history;
+    }
+
+    /** Returns a market time before which every expired event was emitted, here or on a move's source, or 0 if none has expired. */
+    public long readExpiredBeforeMillis() throws IOException {
+        return Math.max(history.readExpiredBeforeMillis(), handoff.getExpiredBeforeMillis());
+    }
+
+    public DeviceHistory getDeviceHistory() {
+        return deviceHistory;
+    }
+
+    /** Runs {@code query} between two entries. It delays the shard, so it must be short and must not read the disk. */
+    public <T> T query(Function<ShardView, T> query) {
+        return callLocked(current -> query.apply(current.getView()));
+    }
+
+    <T> T callLocked(Function<EntryApplier, T> action) {
+        lock.lock();
+        try {
+            return action.apply(requireApplier());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Applies an entry and stores its events. If that fails, the state is discarded before anyone can read it. */
+    EntryOutcome apply(long index, long term, LogEntry entry) throws IOException {
+        lock.lock();
+        try {
+            EntryApplier current = requireApplier();
+            applier = null;
+            EntryOutcome outcome = current.apply(index, term, entry);
+            history.append(outcome.records());
+            if (entry.getOperationBatchesCount() > 0) {
+                parameters = current.getView().queries().getParameters();
+            }
+            applier = current;
+            return outcome;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void close() throws IOException {
+        lock.lock();
+        try {
+            applier = null;
+            history.close();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private EntryApplier requireApplier() {
+        if (applier == null) {
+            throw new ReplicationException(
+                    ReplicationException.Reason.UNAVAILABLE, "the replica is reloading its state");
+        }
+        return applier;
+    }
+}

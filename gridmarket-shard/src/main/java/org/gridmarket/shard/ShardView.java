@@ -1,0 +1,45 @@
+package org.gridmarket.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.shard.handoff.ShardHandoff;
+
+/**
+ * A shard between two entries.
+ *
+ * @param monotonicMillis the monotonic stamp of the last entry
+ * @param historyPosition the end of the history
+ * @param lastSettlementPosition the newest of the history's settlement records, which cover the slots that start before
+ *     {@code settledBeforeMillis}
+ */
+public record ShardView(
+        ShardQueries queries,
+        ShardHandoff handoff,
+        long monotonicMillis,
+        long tickCount,
+        long historyPosition,
+        long lastSettlementPosition,
+        long settledBeforeMillis) {
+
+    /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
+    public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {
+        List<SettlementRow> rows = new ArrayList<>();
+        if (toMillis > settledBeforeMillis) {
+            rows.addAll(queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis));
+        }
+        rows.addAll(handoff.listAdjustments(fromMillis, toMillis));
+        return rows;
+    }
+
+    /** Returns a lower bound, from {@code fromMillis} on, for the slots of the present and future open rows. */
+    public long findFirstOpenSlot(long fromMillis) {
+        long nowMillis = queries.getMarketMillis();
+        long currentSlotMillis = nowMillis - nowMillis % queries.getParameters().getSlotMillis();
+        return listOpenSettlement(fromMillis, currentSlotMillis).stream()
+                .mapToLong(SettlementRow::slotStartMillis)
+                .min()
+                .orElse(Math.max(fromMillis, currentSlotMillis));
+    }
+}

@@ -1,0 +1,69 @@
+package org.gridmarket.shard;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gridmarket.protocol.v1.log.SkippedInput;
+import org.gridmarket.protocol.v1.log.SkippedInputList;
+
+/**
+ * The inputs of a log that made the engine throw, and that every later pass over the log omits. The engine is
+ * deterministic, so each replica finds the same ones by itself. They are stored so that replay still omits them after
+ * the defect is fixed. It is not thread-safe.
+ */
+public final class SkippedInputs {
+
+    private final Map<Long, BitSet> stepsByIndex = new TreeMap<>();
+
+    /**
+     * Loads the files of one or more replicas, any of which may be missing. Of several replicas, two must list an input,
+     * because one that skipped it alone has diverged.
+     */
+    public static SkippedInputs load(List<Path> files) throws IOException {
+        SkippedInputs inputs = new SkippedInputs();
+        Map<SkippedInput, Integer> voteCounts = new HashMap<>();
+        for (Path file : files.stream().filter(Files::exists).toList()) {
+            SkippedInputList list = SkippedInputList.parseFrom(Files.readAllBytes(file));
+            FormatVersions.check(file.toString(), list.getFormatVersion(), FormatVersions.SKIPPED_INPUTS);
+            for (SkippedInput input : list.getInputsList()) {
+                if (voteCounts.merge(input, 1, Integer::sum) >= Math.min(2, files.size())) {
+                    inputs.add(input);
+                }
+            }
+        }
+        return inputs;
+    }
+
+    void add(SkippedInput input) {
+        stepsByIndex.computeIfAbsent(input.getIndex(), index -> new BitSet()).set(input.getStep());
+    }
+
+    BitSet getSteps(long index) {
+        return stepsByIndex.getOrDefault(index, new BitSet(0));
+    }
+
+    public int getCount() {
+        return stepsByIndex.values().stream().mapToInt(BitSet::cardinality).sum();
+    }
+
+    SkippedInputList toList() {
+        SkippedInputList.Builder list = SkippedInputList.newBuilder().setFormatVersion(FormatVersions.SKIPPED_INPUTS);
+        stepsByIndex.forEach((index, steps) -> steps.stream()
+                .forEach(step -> list.addInputsBuilder().setIndex(index).setStep(step)));
+        return list.build();
+    }
+
+    void save(Path file) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.write(temporaryFile, toList().toByteArray(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

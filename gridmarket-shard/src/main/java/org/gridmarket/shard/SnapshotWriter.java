@@ -1,0 +1,125 @@
+package org.gridmarket.shard;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.SnapshotSink;
+import org.gridmarket.replication.SnapshotTask;
+import org.gridmarket.shard.history.History;
+import org.gridmarket.shard.history.InvalidRecordException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy-on-write snapshot. A background thread encodes one market at a time between log entries. A market that an
+ * entry is about to change is encoded first, on the apply thread, into the same queue.
+ */
+final class SnapshotWriter implements SnapshotTask {
+    private final ShardState state;
+    private final boolean defersWrites;
+    private final Consumer<String> corruptionHandler;
+    private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
+    private final SnapshotHeader header;
+    private final List<History.Segment> segments;
+
+    // Guarded by the state's lock until the markets are complete.
+    private @Nullable DataOutputStream directOutput;
+    private @Nullable IOException directFailure;
+
+    private boolean complete;
+
+    /**
+     * Captures the present state.
+     *
+     * @param defersWrites whether the apply thread leaves all writing to the background thread. That shortens the shard's pause, but
+     *     can hold a copy of the shard on the heap, which a young collection then promotes
+     */
+    SnapshotWriter(ShardState state, boolean defersWrites, Consumer<String> corruptionHandler) {
+        this.state = state;
+        this.defersWrites = defersWrites;
+        this.corruptionHandler = corruptionHandler;
+        this.segments = new ArrayList<>(state.getHistory().listSegments());
+        this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk));
+    }
+
+    @Override
+    public void writeTo(SnapshotSink sink) throws IOException {
+        try (DataOutputStream output = SnapshotFile.createFile(sink.getDirectory(), header)) {
+            writeChunks(output);
+        } finally {
+            // After a write error the markets must still finish this snapshot, or they could not start the next.
+            while (!complete) {
+                encodeNextMarket();
+                chunks.clear();
+            }
+        }
+        try {
+            compactExpiredSegments(sink);
+        } catch (InvalidRecordException exception) {
+            if (!state.getHistory().isClosed()) {
+                corruptionHandler.accept(String.valueOf(exception.getMessage()));
+            }
+            throw exception;
+        }
+        for (History.Segment segment : segments) {
+            sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
+        }
+    }
+
+    /** Deletes the events whose log entries leave the archive, in whole segments. The last segment may still grow. */
+    private void compactExpiredSegments(SnapshotSink sink) throws IOException {
+        History history = state.getHistory();
+        for (int index = 0; index < segments.size() - 1; index++) {
+            History.Segment segment = segments.get(index);
+            if (segment.startPosition() == history.getRetainedPosition()
+                    && sink.isExpired(segment.file(), segment.readLengthBytes())) {
+                segments.set(index, history.compactSegment(segment, sink.getDirectory()));
+            }
+        }
+    }
+
+    private void writeChunks(DataOutputStream output) throws IOException {
+        if (!defersWrites) {
+            state.callLocked(applier -> {
+                directOutput = output;
+                chunks.forEach(this::acceptChunk);
+                chunks.clear();
+                return output;
+            });
+        }
+        while (!complete) {
+            encodeNextMarket();
+            for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+                SnapshotFile.writeChunk(output, chunk);
+            }
+        }
+        if (directFailure != null) {
+            throw directFailure;
+        }
+        SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
+    }
+
+    private void encodeNextMarket() {
+        complete = state.callLocked(applier -> applier.continueSnapshot(1));
+    }
+
+    /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
+    private void acceptChunk(ByteBuffer chunk) {
+        if (directOutput == null) {
+            chunks.add(ByteBuffer.allocate(chunk.remaining())
+                    .put(chunk.duplicate())
+                    .flip());
+        } else if (directFailure == null) {
+            try {
+                SnapshotFile.writeChunk(directOutput, chunk);
+            } catch (IOException exception) {
+                directFailure = exception;
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package org.gridmarket.shard.audit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.audit.FlowAudit;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.DeviceEvent;
+
+/** What one log entry of one shard did to flows and limits. */
+final class FlowStep {
+    /** For each shard whose messages the entry holds, the newest of that shard's entries that produced one. */
+    final Map<Integer, Long> sourceIndexesByShardId = new HashMap<>();
+
+    final List<Operation> operations = new ArrayList<>();
+    final List<String> effectiveMarketIds = new ArrayList<>();
+    final List<MoveAudit.Step> moves = new ArrayList<>();
+
+    /** The moves that arrive in this step from another shard, whose departures must be merged first. */
+    final List<Long> arrivingMoveIds = new ArrayList<>();
+
+    long index;
+    long marketMillis;
+    private final List<String> feederIds = new ArrayList<>();
+
+    /** The start, end and power of each schedule change. */
+    private final LongArrayList changes = new LongArrayList();
+
+    void addChanges(DeviceEvent event) {
+        for (int change = 0; change < event.getChangeCount(); change++) {
+            addChange(
+                    event.getFeederId(),
+                    event.getChangeStartMillis(change),
+                    event.getChangeEndMillis(change),
+                    event.getChangePowerWatts(change));
+        }
+    }
+
+    void addChange(String feederId, long startMillis, long endMillis, long powerWatts) {
+        feederIds.add(feederId);
+        changes.add(startMillis);
+        changes.add(endMillis);
+        changes.add(powerWatts);
+    }
+
+    int getChangeCount() {
+        return feederIds.size();
+    }
+
+    /** Passes the step to {@code flows}, without the changes that start before {@code fromMillis}. */
+    void applyTo(FlowAudit flows, long fromMillis) {
+        operations.forEach(flows::apply);
+        for (int change = 0; change < feederIds.size(); change++) {
+            long startMillis = changes.getLong(3 * change);
+            if (startMillis >= fromMillis) {
+                flows.addChange(
+                        feederIds.get(change),
+                        startMillis,
+                        changes.getLong(3 * change + 1),
+                        changes.getLong(3 * change + 2));
+            }
+        }
+    }
+
+    void applyTo(MoveAudit audit, int shardId) {
+        for (Operation operation : operations) {
+            if (operation instanceof Operation.AddMarket market) {
+                audit.acceptCreation(shardId, market.marketId());
+            }
+        }
+        moves.forEach(move -> audit.acceptStep(shardId, move));
+    }
+}

@@ -1,0 +1,61 @@
+package org.gridmarket.shard.audit;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.protocol.v1.MarketMove;
+
+/** Follows the owner of each market through the merged logs. It is not thread-safe. */
+final class MoveAudit {
+    /** The digest on a shard whose oldest events have expired. */
+    static final long UNKNOWN_DIGEST = Long.MIN_VALUE;
+
+    private final Violations violations;
+    private final Map<String, Integer> shardIdsByMarketId = new HashMap<>();
+    private final Map<Long, Step> departuresByMoveId = new HashMap<>();
+
+    /** A departure or an arrival, with the digest of the events that the shard then has for the markets. */
+    record Step(MarketMove move, long eventDigest) {}
+
+    MoveAudit(Violations violations) {
+        this.violations = violations;
+    }
+
+    boolean isInTransit(long moveId) {
+        return departuresByMoveId.containsKey(moveId);
+    }
+
+    void acceptCreation(int shardId, String marketId) {
+        Integer ownerId = shardIdsByMarketId.put(marketId, shardId);
+        if (ownerId != null && ownerId != shardId) {
+            violations.add(Check.MOVES, "market '" + marketId + "' is on shards " + ownerId + " and " + shardId);
+        }
+    }
+
+    void acceptStep(int shardId, Step step) {
+        MarketMove move = step.move();
+        if (shardId != move.getDestinationShardId()) {
+            departuresByMoveId.put(move.getId(), step);
+            for (String marketId : move.getMarketIdsList()) {
+                if (!shardIdsByMarketId.remove(marketId, shardId)) {
+                    reportMove(move, "takes market '" + marketId + "' from a shard that does not own it");
+                }
+            }
+            return;
+        }
+        Step departure = departuresByMoveId.remove(move.getId());
+        if (departure == null) {
+            reportMove(move, "arrives on shard " + shardId + " twice, or without a departure");
+        } else if (departure.eventDigest() != step.eventDigest()
+                && departure.eventDigest() != UNKNOWN_DIGEST
+                && step.eventDigest() != UNKNOWN_DIGEST) {
+            reportMove(move, "has other events on shard " + shardId + " than on its source");
+        }
+        move.getMarketIdsList().forEach(marketId -> acceptCreation(shardId, marketId));
+    }
+
+    private void reportMove(MarketMove move, String problem) {
+        violations.add(Check.MOVES, "move " + move.getId() + " " + problem);
+    }
+}

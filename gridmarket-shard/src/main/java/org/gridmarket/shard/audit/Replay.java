@@ -1,0 +1,113 @@
+package org.gridmarket.shard.audit;
+
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.scenario.result.FillSink;
+import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.shard.EntryOutcome;
+import org.gridmarket.shard.ShardView;
+
+/** Recomputes fills.csv and settlement.csv from a stopped cluster's logs. */
+public final class Replay {
+    private Replay() {}
+
+    /**
+     * The size of a replay.
+     *
+     * @param recomputedFromMillis 0 if all logs are whole; otherwise the market time before which some rows were copied
+     *     from the event history, because their log entries have passed the retention
+     * @param expiredBeforeMillis 0 if fills.csv is whole; otherwise the market time before which it lacks expired events
+     * @param unreplicatedEntryCount the final entries that are on no majority of disks, and may not have been acknowledged
+     */
+    public record Summary(
+            int shardCount,
+            long commandCount,
+            long fillCount,
+            long recomputedFromMillis,
+            long expiredBeforeMillis,
+            long unreplicatedEntryCount) {}
+
+    public static Summary writeResults(Path dataDirectory, Path outputDirectory) {
+        List<StoredShard> shards = StoredShard.findAll(dataDirectory);
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        try (FillsWriter fills = new FillsWriter(outputDirectory)) {
+            ThreadLocal<FillSink> sinks = ThreadLocal.withInitial(fills::createSink);
+            List<ShardResult> results;
+            try (var tasks = new ShardTasks<>(shards, threadCount, shard -> replayShard(shard, sinks.get()))) {
+                results = tasks.awaitResults();
+            }
+            SettlementWriter.write(
+                    outputDirectory,
+                    Iterables.concat(results.stream().map(result -> result.rows).toList()));
+            return new Summary(
+                    shards.size(),
+                    results.stream().mapToLong(result -> result.commandCount).sum(),
+                    fills.finish(),
+                    results.stream()
+                            .mapToLong(result -> result.startMillis)
+                            .max()
+                            .orElse(0),
+                    results.stream()
+                            .mapToLong(result -> result.expiredBeforeMillis)
+                            .max()
+                            .orElse(0),
+                    results.stream()
+                            .mapToLong(result -> result.unreplicatedEntryCount)
+                            .sum());
+        }
+    }
+
+    private static ShardResult replayShard(StoredShard shard, FillSink sink) throws IOException {
+        ShardResult result = new ShardResult(sink);
+        ShardView finalView = shard.replay(result);
+        result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+        return result;
+    }
+
+    private static final class ShardResult implements StoredShard.Visitor {
+        private final FillSink sink;
+        private final List<SettlementRow> rows = new ArrayList<>();
+        private long commandCount;
+        private long startMillis;
+        private long expiredBeforeMillis;
+        private long unreplicatedEntryCount;
+
+        ShardResult(FillSink sink) {
+            this.sink = sink;
+        }
+
+        @Override
+        public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
+            startMillis = view.queries().getMarketMillis();
+            expiredBeforeMillis = prefix.readExpiredBeforeMillis();
+            prefix.read(this);
+        }
+
+        @Override
+        public void onUnreplicatedEntries(long entryCount) {
+            unreplicatedEntryCount = entryCount;
+        }
+
+        @Override
+        public void onEvent(DeviceEvent event) {
+            sink.addEvent(event);
+        }
+
+        @Override
+        public void onSettled(SettlementRow row) {
+            rows.add(row);
+        }
+
+        @Override
+        public void onEntry(long index, LogEntry entry, EntryOutcome outcome, ShardView view) {
+            commandCount += outcome.getCommandCount();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package org.gridmarket.shard.clock;
+
+import java.util.OptionalLong;
+import org.gridmarket.protocol.v1.log.ClockReading;
+
+/** A node's estimate of market time. It never goes back, and is thread-safe. */
+public sealed interface MarketClock permits UtcClock, SimulatedClock {
+    static MarketClock create(ClockDefinition definition, TimeSource time) {
+        return definition.simulated() ? new SimulatedClock(definition, time) : new UtcClock(time);
+    }
+
+    /** Returns market time, or nothing until a peer has confirmed this node's clock. */
+    OptionalLong findMarketMillis();
+
+    /** Lets a halted clock run, and returns whether it was halted. */
+    default boolean resume() {
+        return false;
+    }
+
+    /** Receives the stamp of a committed log entry. */
+    default void observeStamp(long marketMillis) {}
+
+    ClockReading createReading();
+
+    /** Receives a peer's reading of unknown age. */
+    default void observeRequest(ClockReading reading) {}
+
+    /** Receives a reading that {@code peerId} took within the last {@code roundTripMillis}. */
+    void observeResponse(String peerId, ClockReading reading, long roundTripMillis);
+}

@@ -1,0 +1,76 @@
+package org.gridmarket.shard.clock;
+
+import java.util.OptionalLong;
+import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.v1.log.ClockReading;
+
+/**
+ * Market time that runs at a multiple of monotonic time, and uses no wall clock. Every peer's reading and every log
+ * stamp lies in the past, so the clock advances to any that is ahead of it. After a restart of the whole cluster it thus
+ * resumes from the newest stamp in the logs.
+ */
+final class SimulatedClock implements MarketClock {
+    private final TimeSource time;
+    private final double speed;
+    private long anchorMillis;
+    private long anchorNanos;
+    private boolean running;
+    private boolean confirmed;
+
+    SimulatedClock(ClockDefinition definition, TimeSource time) {
+        this.time = time;
+        this.speed = definition.speed();
+        this.anchorMillis = definition.startMillis();
+    }
+
+    @Override
+    public synchronized OptionalLong findMarketMillis() {
+        return confirmed ? OptionalLong.of(computeMillis(time.getMonotonicNanos())) : OptionalLong.empty();
+    }
+
+    @Override
+    public synchronized boolean resume() {
+        if (running) {
+            return false;
+        }
+        anchorNanos = time.getMonotonicNanos();
+        running = true;
+        return true;
+    }
+
+    @Override
+    public synchronized void observeStamp(long marketMillis) {
+        long nowNanos = time.getMonotonicNanos();
+        if (marketMillis > computeMillis(nowNanos)) {
+            anchorMillis = marketMillis;
+            anchorNanos = nowNanos;
+        }
+    }
+
+    @Override
+    public synchronized ClockReading createReading() {
+        return ClockReading.newBuilder()
+                .setSimulatedMillis(computeMillis(time.getMonotonicNanos()))
+                .setRunning(running)
+                .build();
+    }
+
+    @Override
+    public synchronized void observeRequest(ClockReading reading) {
+        observeStamp(reading.getSimulatedMillis());
+        if (reading.getRunning()) {
+            resume();
+        }
+    }
+
+    @Override
+    public synchronized void observeResponse(String peerId, ClockReading reading, long roundTripMillis) {
+        observeRequest(reading);
+        confirmed = true;
+    }
+
+    private long computeMillis(long nowNanos) {
+        double elapsedMillis = running ? (nowNanos - anchorNanos) * speed / TimeSource.NANOS_PER_MILLI : 0;
+        return Math.min(anchorMillis + (long) elapsedMillis, Limits.MAX_TIME_MILLIS);
+    }
+}

@@ -1,0 +1,22 @@
+package org.gridmarket.shard.handoff;
+
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.v1.log.MoveRecord;
+
+/** The shard's history, as a handoff writes to it. */
+public interface HandoffOutput {
+    long getHistoryPosition();
+
+    /** Appends an event that another shard emitted, and returns its position. */
+    long onCopiedEvent(long previousPosition, byte[] event);
+
+    void onMove(MoveRecord record);
+
+    void onSettled(SettlementRow row);
+
+    /** Appends the rows settled so far, and returns the time before which the history covers the slots. */
+    long flushSettlement();
+
+    /** Declares that the histories cover the slots that start before {@code millis}, for every market here. */
+    void raiseSettledBeforeMillis(long millis);
+}

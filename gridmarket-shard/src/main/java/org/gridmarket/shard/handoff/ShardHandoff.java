@@ -1,0 +1,267 @@
+package org.gridmarket.shard.handoff;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketImport;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.ViewProto;
+import org.gridmarket.protocol.v1.log.HandoffDelivery;
+import org.gridmarket.protocol.v1.log.HandoffPackage;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
+import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's side of its moves. Only {@link #getProgress} and {@link #getMinRoutingVersion} are thread-safe.
+ *
+ * <pre>
+ * source:       OPEN -freeze-> FROZEN -release-> RELEASED     OPEN -abort-> FAILED, FROZEN -resume-> FAILED
+ * destination:  OPEN -deliveries-> IMPORTED or FAILED
+ * </pre>
+ *
+ * <p>A market never has two owners. Its package exists only once the source has committed its removal, and the source
+ * resumes only once the destination has committed FAILED, which is final. A shard takes part in one move at a time, and
+ * move ids rise, so the id fences off the steps of a deposed leader.
+ */
+public final class ShardHandoff {
+    private final MarketShard markets;
+    private final HandoffOutput output;
+    private final Set<String> departedMarketIds;
+    private final SettlementAdjustments adjustments = new SettlementAdjustments();
+    private CopiedChains chains;
+    private ByteString packageBytes;
+    private volatile HandoffProgress progress;
+    private volatile long minRoutingVersion;
+    private volatile long expiredBeforeMillis;
+
+    public ShardHandoff(HandoffState state, MarketShard markets, HandoffOutput output) {
+        this.markets = markets;
+        this.output = output;
+        departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
+        adjustments.addRows(state.getSettlementAdjustmentsList());
+        chains = new CopiedChains(state.getCopiedChainsList());
+        packageBytes = state.getPackageBytes();
+        progress = state.getProgress();
+        minRoutingVersion = state.getMinRoutingVersion();
+        expiredBeforeMillis = state.getExpiredBeforeMillis();
+    }
+
+    /** Returns whether {@code step} may void the shard's quotes, so that its entry should also tick. */
+    public static boolean needsTick(HandoffStep step) {
+        return step.getDelivery().getLast() || step.hasResume();
+    }
+
+    public HandoffState captureState() {
+        return HandoffState.newBuilder()
+                .setProgress(progress)
+                .setPackageBytes(packageBytes)
+                .addAllCopiedChains(chains.listChains())
+                .addAllDepartedMarketIds(departedMarketIds)
+                .setMinRoutingVersion(minRoutingVersion)
+                .setExpiredBeforeMillis(expiredBeforeMillis)
+                .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
+                .build();
+    }
+
+    public HandoffProgress getProgress() {
+        return progress;
+    }
+
+    /** Returns whether markets have left this shard that the routing table may still assign to it. */
+    public boolean isFrozen() {
+        return progress.getPhase() == Phase.FROZEN;
+    }
+
+    public boolean hasDeparted(String marketId) {
+        return departedMarketIds.contains(marketId);
+    }
+
+    /** Returns a routing version from which no table assigns a released market to this shard. */
+    public long getMinRoutingVersion() {
+        return minRoutingVersion;
+    }
+
+    /** Returns a market time before which the sources of moves emitted the events that they no longer had, or 0. */
+    public long getExpiredBeforeMillis() {
+        return expiredBeforeMillis;
+    }
+
+    /** Returns the encoded package, or null unless the shard is frozen for {@code moveId}. */
+    public @Nullable ByteString findPackage(long moveId) {
+        return isFrozen() && progress.getMoveId() == moveId ? packageBytes : null;
+    }
+
+    /** Returns the rows to add to the ledgers' open rows. See {@link SettlementAdjustments}. */
+    public List<SettlementRow> listAdjustments(long fromMillis, long toMillis) {
+        return adjustments.listRows(fromMillis, toMillis);
+    }
+
+    /** Settles the adjustments of the slots that have ended. Call it at the end of each entry. */
+    public void settleEndedSlots() {
+        long nowMillis = markets.getQueries().getMarketMillis();
+        adjustments.settleBefore(
+                nowMillis - nowMillis % markets.getQueries().getParameters().getSlotMillis(), output);
+    }
+
+    public void applyStep(HandoffStep step) {
+        if (!joinMove(step.getMoveId())) {
+            return;
+        }
+        boolean isOpen = progress.getPhase() == Phase.OPEN;
+        if (isOpen && step.hasFreeze()) {
+            freezeMarkets(step.getFreeze());
+        } else if (isOpen && step.hasDelivery()) {
+            receiveDelivery(step.getDelivery());
+        } else if (isOpen && step.hasAbort()) {
+            endMove(Phase.FAILED, step.getAbort());
+        } else if (isFrozen() && step.hasRelease()) {
+            minRoutingVersion = step.getRelease();
+            endMove(Phase.RELEASED, "");
+        } else if (isFrozen() && step.hasResume()) {
+            resumeMarkets();
+            endMove(Phase.FAILED, step.getResume());
+        }
+    }
+
+    /** Replaces a step that made the engine throw. The move fails if it still can, so that the step is not repeated. */
+    public void skipStep(HandoffStep step) {
+        if (joinMove(step.getMoveId()) && progress.getPhase() == Phase.OPEN) {
+            endMove(Phase.FAILED, "a step of the move caused an internal error");
+        }
+    }
+
+    private boolean joinMove(long moveId) {
+        if (moveId > progress.getMoveId() && !isFrozen()) {
+            discardTransfer();
+            progress = HandoffProgress.newBuilder().setMoveId(moveId).build();
+        }
+        return moveId == progress.getMoveId();
+    }
+
+    private void endMove(Phase phase, String error) {
+        discardTransfer();
+        progress = progress.toBuilder().setPhase(phase).setError(error).build();
+    }
+
+    private void discardTransfer() {
+        chains = new CopiedChains(List.of());
+        packageBytes = ByteString.EMPTY;
+    }
+
+    private void freezeMarkets(MarketMove move) {
+        if (!Set.copyOf(markets.getQueries().listMarketIds()).containsAll(move.getMarketIdsList())) {
+            endMove(Phase.FAILED, "the source does not have all of the markets " + move.getMarketIdsList());
+            return;
+        }
+        HandoffPackage contents = createPackage(move);
+        move.getMarketIdsList().forEach(markets::removeMarket);
+        departedMarketIds.addAll(move.getMarketIdsList());
+        adjustments.addRows(contents.getOpenRowsList());
+        output.onMove(contents.getRecord());
+        packageBytes = contents.toByteString();
+        progress = progress.toBuilder().setPhase(Phase.FROZEN).build();
+    }
+
+    private HandoffPackage createPackage(MarketMove move) {
+        ShardQueries queries = markets.getQueries();
+        long settledBeforeMillis = output.flushSettlement();
+        HandoffPackage.Builder contents = HandoffPackage.newBuilder().setSettledBeforeMillis(settledBeforeMillis);
+        MoveRecord.Builder record = contents.getRecordBuilder()
+                .setMove(move.toBuilder().setSourcePosition(output.getHistoryPosition()))
+                .setQuoteVersion(queries.getQuoteVersion());
+        for (String marketId : move.getMarketIdsList()) {
+            record.addPathsBuilder()
+                    .addAllMarketIds(queries.listAncestorIds(marketId))
+                    .addMarketIds(marketId);
+            contents.addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)));
+            contents.addAllOpenRows(encodeRows(queries.listLedgerRows(marketId, settledBeforeMillis, Long.MAX_VALUE)));
+        }
+        return contents.build();
+    }
+
+    private void receiveDelivery(HandoffDelivery delivery) {
+        if (delivery.getFromPosition() != progress.getCopiedPosition()
+                || delivery.getPackageOffset() != packageBytes.size()) {
+            return;
+        }
+        boolean hasExpiredEvents = progress.getHasExpiredEvents() || delivery.getExpiredBeforeMillis() > 0;
+        if (delivery.getExpiredBeforeMillis() > expiredBeforeMillis) {
+            expiredBeforeMillis = delivery.getExpiredBeforeMillis();
+        }
+        delivery.getEventsList().forEach(event -> chains.appendEvent(event.toByteArray(), hasExpiredEvents, output));
+        packageBytes = packageBytes.concat(
+                ByteString.copyFrom(delivery.getPackagePart().asReadOnlyByteBuffer()));
+        progress = progress.toBuilder()
+                .setHasExpiredEvents(hasExpiredEvents)
+                .setCopiedPosition(delivery.getToPosition())
+                .setPackageLength(packageBytes.size())
+                .build();
+        if (delivery.getLast()) {
+            importMarkets();
+        }
+    }
+
+    private void importMarkets() {
+        HandoffPackage contents = parsePackage();
+        MarketImport marketImport;
+        try {
+            marketImport = prepareImport(contents);
+            marketImport.relinkEvents(
+                    (deviceId, sequence) -> chains.getLastPosition(deviceId, sequence, progress.getHasExpiredEvents()));
+        } catch (InvalidInputException exception) {
+            endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
+            return;
+        }
+        commitImport(marketImport, contents);
+        endMove(Phase.IMPORTED, "");
+    }
+
+    /** Takes the frozen markets back, which the history records as a move from this shard to itself. */
+    private void resumeMarkets() {
+        HandoffPackage.Builder builder = parsePackage().toBuilder();
+        MarketMove.Builder move = builder.getRecordBuilder().getMoveBuilder();
+        move.setDestinationShardId(move.getSourceShardId());
+        HandoffPackage contents = builder.build();
+        commitImport(prepareImport(contents), contents);
+    }
+
+    private MarketImport prepareImport(HandoffPackage contents) {
+        return markets.prepareImport(
+                contents.getMarketsList().stream().map(ByteString::toByteArray).toList());
+    }
+
+    private void commitImport(MarketImport marketImport, HandoffPackage contents) {
+        // The record precedes the events that the import emits.
+        output.onMove(contents.getRecord().toBuilder()
+                .setHasExpiredEvents(progress.getHasExpiredEvents())
+                .build());
+        marketImport.commit();
+        contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
+        adjustments.subtractRows(contents.getOpenRowsList());
+        output.raiseSettledBeforeMillis(contents.getSettledBeforeMillis());
+    }
+
+    private HandoffPackage parsePackage() {
+        try {
+            return HandoffPackage.parseFrom(packageBytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the package of move " + progress.getMoveId() + " is malformed", exception);
+        }
+    }
+
+    private static List<ViewProto.SettlementRow> encodeRows(List<SettlementRow> rows) {
+        return rows.stream().map(MarketViewCodec::encode).toList();
+    }
+}

@@ -1,0 +1,106 @@
+package org.gridmarket.shard.history;
+
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.log.CompactedSegmentIndex;
+
+/**
+ * What remains of a segment whose events have expired: its operations, moves and settlement, at their original
+ * positions. The file holds the length and CRC-32C of a {@link CompactedSegmentIndex}, the index, and the records.
+ */
+record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Writes and fsyncs the compacted form of {@code segment}, which must be the oldest that has events. */
+    static void write(History history, History.Segment segment, Path file) throws IOException {
+        CompactedSegmentIndex.Builder index = CompactedSegmentIndex.newBuilder();
+        ByteArrayOutputStream records = new ByteArrayOutputStream();
+        Map<String, Long> lastPositionsByFeederId = new TreeMap<>();
+        long expiredBeforeMillis = history.readExpiredBeforeMillis();
+        try (HistoryReader reader = HistoryReader.createSequential(history)) {
+            for (long position = segment.startPosition();
+                    position < segment.endPosition();
+                    position = reader.getNextPosition()) {
+                reader.seek(position);
+                if (!reader.getKind().isEvent()) {
+                    index.addPositions(position).addOffsets(records.size());
+                    records.write(
+                            reader.getArray(),
+                            reader.getPayloadOffset() - RecordLayout.HEADER_BYTES,
+                            RecordLayout.HEADER_BYTES + reader.getPayloadLength());
+                    continue;
+                }
+                DecodedEvent event =
+                        DecodedEvent.decode(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+                expiredBeforeMillis = Math.max(expiredBeforeMillis, event.getTimeMillis() + 1);
+                if (reader.getKind() == RecordKind.EVENT) {
+                    lastPositionsByFeederId.put(event.getFeederId(), position);
+                }
+            }
+        }
+        lastPositionsByFeederId.forEach(
+                (id, position) -> index.addFeedersBuilder().setId(id).setLastEventPosition(position));
+        index.addOffsets(records.size()).setExpiredBeforeMillis(expiredBeforeMillis);
+        writeFile(file, index.build().toByteArray(), records);
+    }
+
+    private static void writeFile(Path file, byte[] index, ByteArrayOutputStream records) throws IOException {
+        try (FileOutputStream stream = new FileOutputStream(file.toFile())) {
+            DataOutputStream output = new DataOutputStream(stream);
+            output.writeInt(index.length);
+            output.writeInt(computeChecksum(index));
+            output.write(index);
+            records.writeTo(output);
+            stream.getFD().sync();
+        }
+    }
+
+    static CompactedSegment read(History.Segment segment) throws IOException {
+        try (DataInputStream input = new DataInputStream(Files.newInputStream(segment.file()))) {
+            int indexLength = input.readInt();
+            int checksum = input.readInt();
+            byte[] index = input.readNBytes(Math.max(0, indexLength));
+            if (index.length == 0 || checksum != computeChecksum(index)) {
+                throw new InvalidRecordException(segment.file(), segment.startPosition());
+            }
+            return new CompactedSegment(segment, CompactedSegmentIndex.parseFrom(index));
+        }
+    }
+
+    /** Returns the position of the first remaining record at or after {@code position}, or the segment's end. */
+    long findNextPosition(long position) {
+        int recordIndex = findRecordIndex(position);
+        return recordIndex < index.getPositionsCount() ? index.getPositions(recordIndex) : segment.endPosition();
+    }
+
+    /** Returns the file offset of the first remaining record at or after {@code position}, or the file's length. */
+    long findFileOffset(long position) {
+        return (long) HEADER_BYTES + index.getSerializedSize() + index.getOffsets(findRecordIndex(position));
+    }
+
+    /** Returns whether the segment had a streamed event of a matching feeder at or after {@code position}. */
+    boolean hadEvents(long position, Predicate<String> feederFilter) {
+        return index.getFeedersList().stream()
+                .anyMatch(feeder -> feeder.getLastEventPosition() >= position && feederFilter.test(feeder.getId()));
+    }
+
+    private int findRecordIndex(long position) {
+        int result = Collections.binarySearch(index.getPositionsList(), position);
+        return result >= 0 ? result : -result - 1;
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        return Hashing.crc32c().hashBytes(bytes).asInt();
+    }
+}

@@ -1,0 +1,20 @@
+package org.gridmarket.shard.history;
+
+/** What a history record holds. The ordinal is stored, so new constants go last. */
+public enum RecordKind {
+    /** An encoded device event. It links to the device's previous event. */
+    EVENT,
+    /** The settlement rows of one closed slot. It links to the previous settlement record. */
+    SETTLEMENT,
+    /** An encoded operation, from which an audit learns the network once the log no longer has it. It has no link. */
+    OPERATION,
+    /** An event that another shard emitted before its feeder moved here. It links like an event, and is not streamed. */
+    COPIED_EVENT,
+    /** An encoded {@code MoveRecord}: markets left or arrived at this position. It has no link. */
+    MOVE;
+
+    /** Returns whether the payload is a device event. Only those records expire. */
+    public boolean isEvent() {
+        return this == EVENT || this == COPIED_EVENT;
+    }
+}
