@@ -55,13 +55,15 @@ final class ImportNetworkCommand implements Runnable {
     @Option(
             names = "--load-profiles",
             paramLabel = "FILE",
-            description = "A SimBench LoadProfile.csv. Default: a household shape that peaks at the stored power.")
+            description =
+                    "A SimBench LoadProfile.csv. Default: the model's own, or else a household shape that peaks at the stored power.")
     private @Nullable Path loadProfiles;
 
     @Option(
             names = "--generation-profiles",
             paramLabel = "FILE",
-            description = "A SimBench RESProfile.csv. Default: a midday peak for solar, and constant output otherwise.")
+            description =
+                    "A SimBench RESProfile.csv. Default: the model's own, or else a midday peak for solar and constant output for the rest.")
     private @Nullable Path generationProfiles;
 
     @Option(
@@ -70,10 +72,19 @@ final class ImportNetworkCommand implements Runnable {
             description = "The day to take from the profiles. Default: their first.")
     private @Nullable LocalDate profileDate;
 
+    @Option(names = "--no-model-profiles", description = "Ignores the profiles that are stored with the model.")
+    private boolean ignoresModelProfiles;
+
     @Override
     public void run() {
         BaseLoadOptions baseLoad = new BaseLoadOptions(
-                loadScale, generationScale, solarFactor, loadProfiles, generationProfiles, profileDate);
+                loadScale,
+                generationScale,
+                solarFactor,
+                loadProfiles,
+                generationProfiles,
+                profileDate,
+                !ignoresModelProfiles);
         output.writeScenario(NetworkImporter.importNetwork(
                 path, new NetworkImporter.Options(powerFactor, marginPercent, baseLoad), ImportCommand::printNote));
         System.out.println("Add supply and orders with: gridmarket generate evening-peak --network "

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param loadScale multiplies every inflexible load
  * @param generationScale multiplies every generator
  * @param solarFactor the noon output of a solar generator without a profile, as a share of its stored power
- * @param loadProfiles a SimBench LoadProfile.csv, or null for a synthetic shape that peaks at the stored power
- * @param generationProfiles a SimBench RESProfile.csv, or null for synthetic shapes
+ * @param loadProfiles a SimBench LoadProfile.csv, or null for the model's own
+ * @param generationProfiles a SimBench RESProfile.csv, or null for the model's own
  * @param profileDate the day to take from the profiles, or null for their first
+ * @param usesModelProfiles whether to read the model's own profiles; whatever has no profile gets a synthetic shape
  */
 public record BaseLoadOptions(
         double loadScale,
@@ -21,8 +22,9 @@ public record BaseLoadOptions(
         double solarFactor,
         @Nullable Path loadProfiles,
         @Nullable Path generationProfiles,
-        @Nullable LocalDate profileDate) {
-    public static final BaseLoadOptions DEFAULTS = new BaseLoadOptions(1, 1, 0.25, null, null, null);
+        @Nullable LocalDate profileDate,
+        boolean usesModelProfiles) {
+    public static final BaseLoadOptions DEFAULTS = new BaseLoadOptions(1, 1, 0.25, null, null, null, true);
 
     public BaseLoadOptions {
         checkScale("load scale", loadScale);

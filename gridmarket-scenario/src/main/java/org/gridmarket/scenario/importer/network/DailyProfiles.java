@@ -1,18 +1,15 @@
 package org.gridmarket.scenario.importer.network;
 
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.BaseLoad;
-import org.gridmarket.scenario.csv.CsvTable;
 import org.gridmarket.scenario.generator.LoadShapes;
 import org.gridmarket.scenario.generator.ScenarioCalendar;
 import org.gridmarket.scenario.generator.ScenarioKind;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one day of base load from a model's loads and generators. */
 final class DailyProfiles {
-    private static final int PERIOD_COUNT = 48;
+
     private static final long START_MILLIS = ScenarioKind.EVENING_PEAK
             .getDefaultStartDate()
             .atStartOfDay(ScenarioCalendar.ZONE)
@@ -30,25 +27,33 @@ final class DailyProfiles {
             .toEpochMilli();
 
     private final BaseLoadOptions options;
+    private final Consumer<String> notes;
 
     /** Each profile's half-hourly means, as factors of the stored power. */
     private final Map<String, double[]> factorsByColumn = new HashMap<>();
 
-    DailyProfiles(BaseLoadOptions options, List<Injection> injections, Consumer<String> notes) {
+    DailyProfiles(BaseLoadOptions options, PowerModel model, Consumer<String> notes) {
         this.options = options;
+        this.notes = notes;
+        List<Injection> injections = model.injections();
         readProfiles(
-                options.loadProfiles(),
-                injections.stream().filter(injection -> injection.kind() == InjectionKind.LOAD),
-                notes);
+                selectTables(options.loadProfiles(), model.loadProfiles()),
+                injections.stream()
+                        .filter(injection -> injection.kind() == InjectionKind.LOAD)
+                        .toList());
         readProfiles(
-                options.generationProfiles(),
-                injections.stream().filter(injection -> injection.kind() != InjectionKind.LOAD),
-                notes);
-        reportConstantGenerators(injections, notes);
+                selectTables(options.generationProfiles(), model.generationProfiles()),
+                injections.stream()
+                        .filter(injection -> !injection.kind().isLoad())
+                        .toList());
+        if (options.profileDate() != null && factorsByColumn.isEmpty()) {
+            notes.accept("--profile-date " + options.profileDate() + " has no effect, because no profile was read");
+        }
+        reportConstantGenerators(injections);
     }
 
     List<BaseLoad> computeBaseLoad(List<Injection> injections) {
-        return IntStream.range(0, injections.isEmpty() ? 0 : PERIOD_COUNT)
+        return IntStream.range(0, injections.isEmpty() ? 0 : ProfileDay.PERIOD_COUNT)
                 .mapToObj(period -> new BaseLoad(
                         START_MILLIS + period * BaseLoad.PERIOD_MILLIS,
                         Math.round(injections.stream()
@@ -58,8 +63,8 @@ final class DailyProfiles {
     }
 
     private double computeWatts(Injection injection, int period) {
-        double watts = injection.watts()
-                * (injection.kind() == InjectionKind.LOAD ? options.loadScale() : -options.generationScale());
+        double watts =
+                injection.watts() * (injection.kind().isLoad() ? options.loadScale() : -options.generationScale());
         double[] factors = factorsByColumn.get(getColumn(injection));
         if (factors != null) {
             return watts * factors[period];
@@ -68,12 +73,12 @@ final class DailyProfiles {
         return switch (injection.kind()) {
             case LOAD -> watts * LoadShapes.computeDemand(millis);
             case SOLAR -> watts * options.solarFactor() * LoadShapes.computeSolar(millis);
-            case OTHER_GENERATION -> watts;
+            case CONSTANT_LOAD, OTHER_GENERATION -> watts;
         };
     }
 
     /** Generation adds import headroom, so an assumed output must not go unnoticed. */
-    private void reportConstantGenerators(List<Injection> injections, Consumer<String> notes) {
+    private void reportConstantGenerators(List<Injection> injections) {
         List<Injection> generators = injections.stream()
                 .filter(injection -> injection.kind() == InjectionKind.OTHER_GENERATION
                         && !factorsByColumn.containsKey(getColumn(injection)))
@@ -88,48 +93,43 @@ final class DailyProfiles {
         }
     }
 
-    private void readProfiles(@Nullable Path file, Stream<Injection> injections, Consumer<String> notes) {
-        if (file == null) {
-            return;
+    private List<ProfileTable> selectTables(@Nullable Path file, List<ProfileTable> modelTables) {
+        if (file != null) {
+            return List.of(new CsvProfileTable(file));
         }
-        List<String> expectedColumns =
-                injections.map(DailyProfiles::getColumn).distinct().toList();
-        List<String> columns = CsvTable.findColumns(file, expectedColumns);
-        expectedColumns.stream()
-                .filter(column -> !columns.contains(column))
-                .forEach(column ->
-                        notes.accept(file + " has no column '" + column + "'; a synthetic shape is used instead"));
-        double[][] sums = new double[columns.size()][PERIOD_COUNT];
-        int[] rowCounts = sumDay(file, columns, sums);
-        for (int index = 0; index < columns.size(); index++) {
-            double[] factors = sums[index];
-            Arrays.setAll(factors, period -> factors[period] / rowCounts[period]);
-            factorsByColumn.put(columns.get(index), factors);
-        }
+        return options.usesModelProfiles() ? modelTables : List.of();
     }
 
-    /** Adds the selected day's rows to {@code sums}, by column and half hour, and returns the row counts by half hour. */
-    private int[] sumDay(Path file, List<String> columns, double[][] sums) {
-        int[] rowCounts = new int[PERIOD_COUNT];
-        LocalDate date = options.profileDate();
-        try (CsvTable row = CsvTable.open(file, List.of("time"))) {
-            while (row.readRow()) {
-                date = Objects.requireNonNullElse(date, row.getDate("time"));
-                if (date.equals(row.getDate("time"))) {
-                    int period = (int) (row.getTime("time") / BaseLoad.PERIOD_MILLIS % PERIOD_COUNT);
-                    rowCounts[period]++;
-                    for (int index = 0; index < columns.size(); index++) {
-                        sums[index][period] +=
-                                row.getDecimal(columns.get(index)).doubleValue();
-                    }
-                }
+    private void readProfiles(List<ProfileTable> tables, List<Injection> injections) {
+        if (tables.isEmpty()) {
+            return;
+        }
+        Set<String> missingColumns = injections.stream()
+                .filter(injection -> !injection.profile().isEmpty())
+                .map(DailyProfiles::getColumn)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        for (ProfileTable table : tables) {
+            List<String> columns = table.findColumns(List.copyOf(missingColumns));
+            if (!columns.isEmpty()) {
+                readDay(table, columns);
+                columns.forEach(missingColumns::remove);
             }
         }
-        if (Arrays.stream(rowCounts).anyMatch(count -> count == 0)) {
-            throw new InvalidInputException(
-                    file + ": expected a row for every half hour of " + Objects.toString(date, "a day"));
-        }
-        return rowCounts;
+        String tableName = tables.get(0).getName();
+        missingColumns.forEach(column ->
+                notes.accept(tableName + " has no column '" + column + "'; a synthetic shape is used instead"));
+        injections.stream()
+                .filter(injection -> injection.profile().isEmpty())
+                .findFirst()
+                .ifPresent(injection -> notes.accept("elements such as '" + injection.name() + "' name no profile of "
+                        + tableName + "; a synthetic shape is used instead"));
+    }
+
+    /** Stores the half-hourly means of {@code columns} on the selected day. */
+    private void readDay(ProfileTable table, List<String> columns) {
+        ProfileDay day = new ProfileDay(options.profileDate(), columns);
+        table.forEachRow(day::addRow);
+        factorsByColumn.putAll(day.computeMeans(table.getName(), notes));
     }
 
     private static String getColumn(Injection injection) {

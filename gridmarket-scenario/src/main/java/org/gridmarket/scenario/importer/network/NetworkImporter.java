@@ -4,15 +4,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
@@ -53,7 +55,7 @@ public final class NetworkImporter {
     private NetworkImporter(Options options, PowerModel model, Consumer<String> notes) {
         this.options = options;
         this.notes = notes;
-        profiles = new DailyProfiles(options.baseLoad(), model.injections(), notes);
+        profiles = new DailyProfiles(options.baseLoad(), model, notes);
     }
 
     /**
@@ -82,10 +84,18 @@ public final class NetworkImporter {
         NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
         List<BaseLoad> ownLoad = profiles.computeBaseLoad(section.injections());
         long limitWatts = parentId == null ? computeSourceLimitWatts(section, ownLoad) : computeLimitWatts(section);
-        String id = addNode(section.name(), parentId, isFeeder ? NodeKind.FEEDER : interiorKind, limitWatts);
+        long importLimitWatts = applySourceLimits(section, PowerModel.Source::importWatts, limitWatts);
+        long exportLimitWatts = applySourceLimits(section, PowerModel.Source::exportWatts, limitWatts);
+        String id = addNode(
+                section.name(),
+                parentId,
+                isFeeder ? NodeKind.FEEDER : interiorKind,
+                importLimitWatts,
+                exportLimitWatts);
         // Only a leaf can hold devices.
-        String ownerId =
-                isFeeder || !section.hasCustomers() ? id : addNode(id + " local", id, NodeKind.FEEDER, limitWatts);
+        String ownerId = isFeeder || !section.hasCustomers()
+                ? id
+                : addNode(id + " local", id, NodeKind.FEEDER, limitWatts, limitWatts);
         baseLoadByNode.put(ownerId, ownLoad);
         for (PowerModel.FlexibleUnit unit : section.units()) {
             devices.add(new Device(
@@ -101,22 +111,30 @@ public final class NetworkImporter {
         for (Section child : section.children()) {
             addSection(child, id, depth + 1).forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
         }
-        reportOverload(id, limitWatts, totalWatts.values());
+        reportOverload(id, Direction.IMPORT, importLimitWatts, totalWatts.values());
+        reportOverload(id, Direction.EXPORT, exportLimitWatts, totalWatts.values());
         return totalWatts;
     }
 
-    private String addNode(String name, @Nullable String parentId, NodeKind kind, long limitWatts) {
+    private String addNode(String name, @Nullable String parentId, NodeKind kind, long importWatts, long exportWatts) {
         String id = createUniqueId(name, nodeIdCounts);
-        nodes.add(new NetworkNode(id, parentId, kind, limitWatts, limitWatts));
-        marginsByNode.put(id, limitWatts * options.marginPercent() / 100);
+        nodes.add(new NetworkNode(id, parentId, kind, importWatts, exportWatts));
+        // Losses add to import and reduce export, so the import limit determines the margin.
+        marginsByNode.put(id, importWatts * options.marginPercent() / 100);
         return id;
+    }
+
+    /** Any one of an island's sources may carry all of its flow, so the lowest limit applies. */
+    private static long applySourceLimits(
+            Section section, ToDoubleFunction<PowerModel.Source> sourceLimit, long limitWatts) {
+        return Math.round(section.sources().stream().mapToDouble(sourceLimit).reduce((double) limitWatts, Math::min));
     }
 
     private long computeLimitWatts(Section section) {
         return Math.min(Limits.MAX_NODE_WATTS, Math.round(section.ratingVa() * options.powerFactor()));
     }
 
-    /** An external grid has no rating, so its limit is the sum of all that is connected to it. */
+    /** Returns the sum of all that is connected to an external grid. */
     private long computeSourceLimitWatts(Section source, List<BaseLoad> ownLoad) {
         return Math.min(
                 Limits.MAX_NODE_WATTS,
@@ -129,13 +147,14 @@ public final class NetworkImporter {
                                 .sum());
     }
 
-    private void reportOverload(String nodeId, long limitWatts, Collection<Long> baseLoadWatts) {
-        baseLoadWatts.stream()
-                .max(Comparator.comparingLong(Math::abs))
-                .filter(watts -> Math.abs(watts) > limitWatts)
-                .ifPresent(watts -> notes.accept(
-                        "base load alone exceeds the " + (watts > 0 ? "import" : "export") + " limit of '" + nodeId
-                                + "': " + Math.abs(watts) / 1000 + " kW against " + limitWatts / 1000 + " kW"));
+    private void reportOverload(String nodeId, Direction direction, long limitWatts, Collection<Long> baseLoadWatts) {
+        long peakWatts = baseLoadWatts.stream()
+                .mapToLong(watts -> direction.getSign() * watts)
+                .reduce(0, Math::max);
+        if (peakWatts > limitWatts) {
+            notes.accept("base load alone exceeds the " + direction.name().toLowerCase(Locale.ROOT) + " limit of '"
+                    + nodeId + "': " + peakWatts / 1000 + " kW against " + limitWatts / 1000 + " kW");
+        }
     }
 
     /** Appends a number to a name that is already an id. */

@@ -1,31 +1,48 @@
 package org.gridmarket.scenario.importer.network;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 
-/** The tables of a file from pandapower's {@code to_json}. Each is a JSON string in the "split" layout of pandas. */
+/**
+ * The tables of a file from pandapower's {@code to_json}. Each is a JSON string in the "split" layout of pandas. A table
+ * inside a dictionary is named by its path, such as {@code profiles/load}.
+ */
 final class PandapowerFile {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .build();
+    /** SimBench's profile tables, the largest known content, are 116 MB in total. */
+    private static final int MAX_FILE_BYTES = 500_000_000;
+
+    private static final ObjectReader READER = new ObjectMapper(JsonFactory.builder()
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(MAX_FILE_BYTES)
+                            .build())
+                    .build())
+            .readerFor(JsonNode.class);
 
     private final Path file;
     private final JsonNode tables;
 
     PandapowerFile(Path file) {
         this.file = file;
+        Limits.checkRange(file + ": size in bytes", file.toFile().length(), 0, MAX_FILE_BYTES);
         try {
-            tables = MAPPER.readTree(file.toFile()).path("_object");
+            tables = unwrapObject(READER.readValue(file.toFile()));
         } catch (JsonParseException exception) {
             throw new InvalidInputException(
                     file + ", line " + exception.getLocation().getLineNr()
@@ -35,41 +52,91 @@ final class PandapowerFile {
             throw new InvalidInputException(
                     file + ": expected pandapower JSON or a SimBench directory: " + exception.getMessage(), exception);
         }
-        if (!tables.has("bus")) {
+        if (!hasTable("bus")) {
             throw new InvalidInputException(file + ": not a pandapower network, because it has no table _object.bus");
+        }
+        String version = tables.path("version").asText();
+        if (version.startsWith("1.")) {
+            throw new InvalidInputException(file + ": pandapower " + version
+                    + " has other units and signs; load the file and save it again with pandapower 2.0 or later");
         }
     }
 
-    /** Returns no rows for an absent table. */
+    /** Returns the content of a serialized Python object, which is either nested JSON or a string of JSON. */
+    static JsonNode unwrapObject(JsonNode node) throws JsonProcessingException {
+        JsonNode content = node.path("_object");
+        if (content.isMissingNode()) {
+            return node;
+        }
+        return content.isTextual() ? READER.readTree(content.asText()) : content;
+    }
+
+    List<String> listTables() {
+        return tables.properties().stream()
+                .filter(entry -> entry.getValue().path("_class").asText().equals("DataFrame"))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    boolean hasTable(String table) {
+        return !tables.at("/" + table).isMissingNode();
+    }
+
+    String describeTable(String table) {
+        return file + ", table " + table;
+    }
+
+    /** Returns the position of each column by name. */
+    Map<String, Integer> readColumns(String table) {
+        Map<String, Integer> positions = new HashMap<>();
+        JsonNode columns = readMember(table, "columns");
+        for (int position = 0; position < columns.size(); position++) {
+            positions.put(columns.path(position).asText(), position);
+        }
+        return positions;
+    }
+
     List<PandapowerRow> readRows(String table) {
-        if (!tables.has(table)) {
-            return List.of();
-        }
-        JsonNode frame = parseFrame(table);
-        JsonNode columns = frame.path("columns");
         List<PandapowerRow> rows = new ArrayList<>();
-        for (JsonNode data : frame.path("data")) {
-            Map<String, JsonNode> values = new HashMap<>();
-            for (int index = 0; index < columns.size(); index++) {
-                values.put(columns.path(index).asText(), data.path(index));
-            }
-            rows.add(new PandapowerRow(
-                    file, table, frame.path("index").path(rows.size()).asText(), values));
-        }
+        forEachRow(table, rows::add);
         return rows;
     }
 
-    private JsonNode parseFrame(String table) {
-        try {
-            JsonNode frame = MAPPER.readTree(tables.path(table).path("_object").asText());
-            if (!frame.has("columns")
-                    || frame.path("index").size() != frame.path("data").size()) {
-                throw new InvalidInputException(
-                        file + ", table " + table + ": expected columns, and an index for each row of data");
-            }
-            return frame;
-        } catch (IOException exception) {
-            throw new InvalidInputException(file + ", table " + table + ": " + exception.getMessage(), exception);
+    /** Parses one row at a time, because a year of profiles has millions of values. An absent table has no rows. */
+    void forEachRow(String table, Consumer<PandapowerRow> action) {
+        if (!hasTable(table)) {
+            return;
         }
+        Map<String, Integer> columns = readColumns(table);
+        JsonNode indexes = readMember(table, "index");
+        int rowCount = 0;
+        try (MappingIterator<JsonNode> rows = READER.at("/data").readValues(getFrameText(table))) {
+            while (rows.hasNextValue()) {
+                action.accept(
+                        new PandapowerRow(file, table, indexes.path(rowCount++).asText(), columns, rows.nextValue()));
+            }
+        } catch (IOException exception) {
+            throw createParseError(table, exception);
+        }
+        if (!indexes.isArray() || indexes.size() != rowCount || (rowCount > 0 && columns.isEmpty())) {
+            throw new InvalidInputException(
+                    describeTable(table) + ": expected columns, and an index for each row of data");
+        }
+    }
+
+    private JsonNode readMember(String table, String member) {
+        try {
+            return READER.at("/" + member).readTree(getFrameText(table));
+        } catch (JsonProcessingException exception) {
+            throw createParseError(table, exception);
+        }
+    }
+
+    private String getFrameText(String table) {
+        return tables.at("/" + table + "/_object").asText();
+    }
+
+    private InvalidInputException createParseError(String table, IOException cause) {
+        return new InvalidInputException(describeTable(table) + ": " + cause.getMessage(), cause);
     }
 }

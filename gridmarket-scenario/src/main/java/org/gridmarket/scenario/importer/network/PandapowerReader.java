@@ -5,18 +5,24 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.scenario.importer.network.PowerModel.Branch;
+import org.gridmarket.scenario.importer.network.PowerModel.BranchKind;
+import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
 import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
 
 /** Reads a pandapower network. */
 final class PandapowerReader {
-    private static final List<String> UNSUPPORTED_TABLES =
-            List.of("impedance", "dcline", "tcsc", "vsc", "ward", "xward", "motor");
+    /** A table with such a column holds elements that are connected to the network or that control it. */
+    private static final Pattern ELEMENT_COLUMN = Pattern.compile("(\\w+_)?bus(_dc\\w*)?|object|controller");
+
+    private static final Pattern RESULT_TABLE = Pattern.compile("(_empty_)?res_.*|measurement");
 
     /** One end of a branch. {@code elementType} is a switch's {@code et}: l, t or t3. */
     private record Terminal(String elementType, String index, String bus) {}
@@ -25,23 +31,27 @@ final class PandapowerReader {
     private final PowerModel model = new PowerModel();
     private final Map<String, PandapowerRow> busesByIndex = new HashMap<>();
     private final Set<Terminal> openTerminals = new HashSet<>();
+    private final Map<Terminal, Double> ratingsVaByTerminal = new HashMap<>();
+    private final Map<String, Double> fuseAmperesBySwitchIndex = new HashMap<>();
+    private final Set<String> supportedTables = new HashSet<>(Set.of("bus"));
+    private final Consumer<String> notes;
 
-    private PandapowerReader(Path path) {
+    private PandapowerReader(Path path, Consumer<String> notes) {
+        this.notes = notes;
         file = new PandapowerFile(path);
         file.readRows("bus").forEach(row -> busesByIndex.put(row.index(), row));
     }
 
     static PowerModel readModel(Path path, Consumer<String> notes) {
-        PandapowerReader reader = new PandapowerReader(path);
+        PandapowerReader reader = new PandapowerReader(path, notes);
+        reader.readActiveRows("protection").forEach(reader::addProtection);
         reader.readActiveRows("switch", "bus").forEach(reader::addSwitch);
         reader.readActiveRows("line", "from_bus", "to_bus").forEach(reader::addLine);
         reader.readActiveRows("trafo", "hv_bus", "lv_bus").forEach(reader::addTransformer);
         reader.readActiveRows("trafo3w").forEach(reader::addThreeWindingTransformer);
         reader.readConnections();
-        for (String table : UNSUPPORTED_TABLES) {
-            reader.readActiveRows(table)
-                    .forEach(row -> notes.accept(table + " '" + row.getName() + "' is not supported and is left out"));
-        }
+        reader.findProfileTables();
+        reader.reportUnsupportedElements();
         return reader.model;
     }
 
@@ -49,19 +59,90 @@ final class PandapowerReader {
         readActiveRows("ext_grid", "bus").forEach(this::addSource);
         readActiveRows("storage", "bus").forEach(this::addStorage);
         for (String table : List.of("load", "asymmetric_load")) {
-            readActiveRows(table, "bus").forEach(row -> addInjection(row, InjectionKind.LOAD));
+            readActiveRows(table, "bus")
+                    .forEach(row -> model.addLoad(
+                            row.getName(), getBusId(row, "bus"), computeWatts(row), row.getText("profile")));
+        }
+        for (String table : List.of("motor", "ward", "xward", "shunt")) {
+            readActiveRows(table, "bus").forEach(row -> addInjection(row, InjectionKind.CONSTANT_LOAD));
         }
         for (String table : List.of("gen", "sgen", "asymmetric_sgen")) {
             readActiveRows(table, "bus").forEach(this::addGenerator);
         }
     }
 
-    private void addSwitch(PandapowerRow row) {
-        if (row.isFalse("closed")) {
-            openTerminals.add(new Terminal(row.getText("et"), row.getReference("element"), getBusId(row, "bus")));
-        } else if (row.getText("et").equals("b") && isBusActive(row, "element")) {
-            model.couplers().add(new PowerModel.Coupler(getBusId(row, "bus"), getBusId(row, "element")));
+    private void findProfileTables() {
+        addProfileTable("profiles/load", model.loadProfiles());
+        addProfileTable("profiles/renewables", model.generationProfiles());
+        addProfileTable("profiles/powerplants", model.generationProfiles());
+    }
+
+    private void addProfileTable(String table, List<ProfileTable> destination) {
+        if (file.hasTable(table)) {
+            destination.add(new PandapowerProfileTable(file, table));
         }
+    }
+
+    /** Recognizes element tables by their columns, so that those of a future pandapower version are reported too. */
+    private void reportUnsupportedElements() {
+        for (String table : file.listTables()) {
+            if (!supportedTables.contains(table)
+                    && !RESULT_TABLE.matcher(table).matches()
+                    && file.readColumns(table).keySet().stream().anyMatch(ELEMENT_COLUMN.asMatchPredicate())) {
+                readActiveRows(table).forEach(this::reportUnsupportedElement);
+            }
+        }
+    }
+
+    private void reportUnsupportedElement(PandapowerRow row) {
+        notes.accept(row.table() + " '" + row.getName() + "' is not supported and is left out");
+    }
+
+    /** A fuse is a protection device that acts on a switch. A relay has no rated current. */
+    private void addProtection(PandapowerRow row) {
+        double amperes = row.getAttribute("object", "rated_i_a");
+        double switchIndex = row.getAttribute("object", "switch_index");
+        if (amperes > 0 && switchIndex >= 0) {
+            fuseAmperesBySwitchIndex.merge(String.valueOf((long) switchIndex), amperes, Math::min);
+        } else {
+            reportUnsupportedElement(row);
+        }
+    }
+
+    private void addSwitch(PandapowerRow row) {
+        String elementType = row.getText("et").toLowerCase(Locale.ROOT);
+        if (!Set.of("b", "l", "t", "t3").contains(elementType)) {
+            throw row.createError("et", "expected b, l, t or t3");
+        }
+        Terminal terminal = new Terminal(elementType, row.getReference("element"), getBusId(row, "bus"));
+        if (row.isFalse("closed")) {
+            openTerminals.add(terminal);
+        } else if (!elementType.equals("b")) {
+            ratingsVaByTerminal.merge(terminal, computeSwitchRatingVa(row), Math::min);
+        } else if (isBusActive(row, "element")) {
+            addBusSwitch(row, terminal.bus(), getBusId(row, "element"));
+        }
+    }
+
+    private void addBusSwitch(PandapowerRow row, String firstBus, String secondBus) {
+        double ratingVa = computeSwitchRatingVa(row);
+        if (Double.isFinite(ratingVa)) {
+            double kilovolts = getBus(row, "bus").getNumber("vn_kv");
+            model.branches()
+                    .add(new Branch(
+                            row.getName(), firstBus, secondBus, BranchKind.SWITCH, kilovolts, ratingVa, Double.NaN));
+        } else {
+            model.couplers().add(new PowerModel.Coupler(firstBus, secondBus));
+        }
+    }
+
+    /** Returns infinity for a switch with neither a rated current nor a fuse. */
+    private double computeSwitchRatingVa(PandapowerRow row) {
+        double fuseAmperes = fuseAmperesBySwitchIndex.getOrDefault(row.index(), Double.POSITIVE_INFINITY);
+        double switchAmperes = 1000 * row.getNumber("in_ka", 0);
+        return PowerModel.toVoltAmperes(
+                getBus(row, "bus").getNumber("vn_kv"),
+                switchAmperes > 0 ? Math.min(switchAmperes, fuseAmperes) : fuseAmperes);
     }
 
     private void addLine(PandapowerRow row) {
@@ -89,13 +170,12 @@ final class PandapowerReader {
                         row.getName(),
                         getBusId(row, "hv_bus"),
                         getBusId(row, "lv_bus"),
-                        true,
+                        BranchKind.TRANSFORMER,
                         getBus(row, "lv_bus").getNumber("vn_kv"),
                         ratingVa * getDerating(row),
                         row.getNumber("vk_percent", Double.NaN) / ratingVa));
     }
 
-    /** Adds one branch per winding, joined at a star point. */
     private void addThreeWindingTransformer(PandapowerRow row) {
         for (String side : List.of("hv", "mv", "lv")) {
             String busColumn = side + "_bus";
@@ -104,64 +184,101 @@ final class PandapowerReader {
                 addBranch(
                         "t3",
                         row,
-                        new Branch(
+                        Branch.ofWinding(
                                 row.getName() + " " + side,
-                                "star " + row.index(),
+                                row.index(),
                                 getBusId(row, busColumn),
-                                true,
                                 getBus(row, busColumn).getNumber("vn_kv"),
-                                ratingVa,
-                                Double.NaN));
+                                ratingVa));
             }
         }
     }
 
     private void addBranch(String elementType, PandapowerRow row, Branch branch) {
-        if (Stream.of(branch.fromBus(), branch.toBus())
-                .noneMatch(bus -> openTerminals.contains(new Terminal(elementType, row.index(), bus)))) {
-            model.branches().add(branch);
+        List<Terminal> terminals = Stream.of(branch.fromBus(), branch.toBus())
+                .map(bus -> new Terminal(elementType, row.index(), bus))
+                .toList();
+        if (terminals.stream().noneMatch(openTerminals::contains)) {
+            double switchRatingVa = terminals.stream()
+                    .mapToDouble(terminal -> ratingsVaByTerminal.getOrDefault(terminal, Double.POSITIVE_INFINITY))
+                    .min()
+                    .orElseThrow();
+            model.branches().add(branch.withRatings(branch.ratingVa(), switchRatingVa));
         }
     }
 
     private void addSource(PandapowerRow row) {
-        model.sources().add(new PowerModel.Source(row.getName(), getBusId(row, "bus")));
+        model.sources()
+                .add(new PowerModel.Source(
+                        row.getName(),
+                        getBusId(row, "bus"),
+                        getMaxImportWatts(row, Double.POSITIVE_INFINITY),
+                        getMaxExportWatts(row, Double.POSITIVE_INFINITY)));
     }
 
     private void addGenerator(PandapowerRow row) {
-        if (row.getText("slack").equals("true")) {
+        if (row.isTrue("slack")) {
             addSource(row);
         } else {
             addInjection(
-                    row, InjectionKind.classifyGenerator(row.getText("type")).orElse(InjectionKind.OTHER_GENERATION));
+                    row,
+                    InjectionKind.classifyGenerator(row.getText("type"), row.getText("profile"))
+                            .orElse(InjectionKind.OTHER_GENERATION));
         }
     }
 
     private void addInjection(PandapowerRow row, InjectionKind kind) {
-        double megawatts = row.table().startsWith("asymmetric")
-                ? row.getNumber("p_a_mw") + row.getNumber("p_b_mw") + row.getNumber("p_c_mw")
-                : row.getNumber("p_mw");
         model.injections()
                 .add(new PowerModel.Injection(
-                        row.getName(),
-                        getBusId(row, "bus"),
-                        kind,
-                        PowerModel.MEGA * megawatts * row.getNumber("scaling", 1),
-                        ""));
+                        row.getName(), getBusId(row, "bus"), kind, computeWatts(row), row.getText("profile")));
+    }
+
+    private double computeWatts(PandapowerRow row) {
+        double megawatts = switch (row.table()) {
+            case "asymmetric_load", "asymmetric_sgen" ->
+                row.getNumber("p_a_mw") + row.getNumber("p_b_mw") + row.getNumber("p_c_mw");
+            case "motor" ->
+                row.getNumber("pn_mech_mw")
+                        * row.getNumber("loading_percent", 100)
+                        / row.getNumber("efficiency_percent", 100);
+            case "ward", "xward" -> row.getNumber("ps_mw") + row.getNumber("pz_mw", 0);
+            case "shunt" -> {
+                double busKilovolts = getBus(row, "bus").getNumber("vn_kv");
+                double voltageRatio = busKilovolts / row.getNumber("vn_kv", busKilovolts);
+                yield row.getNumber("p_mw", 0) * row.getNumber("step", 1) * voltageRatio * voltageRatio;
+            }
+            default -> row.getNumber("p_mw");
+        };
+        return PowerModel.MEGA * megawatts * row.getNumber("scaling", 1);
     }
 
     private void addStorage(PandapowerRow row) {
+        String bus = getBusId(row, "bus");
         double megawatts = row.getNumber("sn_mva", Math.abs(row.getNumber("p_mw")));
+        double inverterWatts = PowerModel.MEGA * row.getNumber("sn_mva", Double.POSITIVE_INFINITY);
+        double importWatts = Math.min(inverterWatts, getMaxImportWatts(row, megawatts));
+        double exportWatts = Math.min(inverterWatts, getMaxExportWatts(row, megawatts));
+        // Only SimBench adds the profile column.
         model.units()
-                .add(new PowerModel.FlexibleUnit(
-                        row.getName(),
-                        getBusId(row, "bus"),
-                        DeviceKind.BATTERY,
-                        PowerModel.MEGA * Math.max(0, row.getNumber("max_p_mw", megawatts)),
-                        PowerModel.MEGA * Math.max(0, -row.getNumber("min_p_mw", -megawatts))));
+                .add(
+                        row.columns().containsKey("profile")
+                                ? FlexibleUnit.ofSimBenchStorage(
+                                        row.getName(), bus, PowerModel.MEGA * megawatts, -exportWatts, importWatts)
+                                : new FlexibleUnit(row.getName(), bus, DeviceKind.BATTERY, importWatts, exportWatts));
     }
 
-    /** Returns the rows that are in service and whose buses are too. */
+    /** Positive power is import both for a source, which generates it, and for storage, which consumes it. */
+    private static double getMaxImportWatts(PandapowerRow row, double defaultMegawatts) {
+        return PowerModel.MEGA * Math.max(0, row.getNumber("max_p_mw", defaultMegawatts));
+    }
+
+    private static double getMaxExportWatts(PandapowerRow row, double defaultMegawatts) {
+        return PowerModel.MEGA * Math.max(0, -row.getNumber("min_p_mw", -defaultMegawatts));
+    }
+
+    /** Returns the rows that are in service and whose buses are too, and marks {@code table} as supported. */
     private List<PandapowerRow> readActiveRows(String table, String... busColumns) {
+        supportedTables.add(table);
         return file.readRows(table).stream()
                 .filter(row -> !row.isFalse("in_service")
                         && Arrays.stream(busColumns).allMatch(column -> isBusActive(row, column)))
@@ -185,7 +302,6 @@ final class PandapowerReader {
     }
 
     private static double getDerating(PandapowerRow row) {
-        double maxLoadingPercent = row.getNumber("max_loading_percent", 0);
-        return row.getNumber("df", 1) * (maxLoadingPercent > 0 ? Math.min(1, maxLoadingPercent / 100) : 1);
+        return row.getNumber("df", 1) * PowerModel.toLoadingFactor(row.getNumber("max_loading_percent", 0));
     }
 }

@@ -80,8 +80,16 @@ final class RadialForest {
         return requireNonNull(findVertex(requireNonNull(vertex.parentBus())));
     }
 
+    Vertex getRoot(Vertex vertex) {
+        Vertex root = vertex;
+        while (root.parentBus() != null) {
+            root = getParent(root);
+        }
+        return root;
+    }
+
     private List<Branch> fillMissingRatings(List<Branch> branches) {
-        Function<Branch, List<?>> classifier = branch -> List.of(branch.isTransformer(), branch.kilovolts());
+        Function<Branch, List<?>> classifier = branch -> List.of(branch.kind(), branch.kilovolts());
         Map<List<?>, Double> lowestRatings = branches.stream()
                 .filter(Branch::hasRating)
                 .collect(Collectors.toMap(classifier, Branch::ratingVa, Math::min));
@@ -92,7 +100,7 @@ final class RadialForest {
                 notes.accept("'" + branch.name() + "' has no rating; it gets " + Math.round(fallbackVa / 1000)
                         + " kVA, the lowest known rating of its kind and voltage");
             }
-            rated.add(branch.hasRating() ? branch : branch.withRating(fallbackVa));
+            rated.add(branch.hasRating() ? branch : branch.withRatings(fallbackVa, branch.switchRatingVa()));
         }
         return rated;
     }
@@ -106,16 +114,15 @@ final class RadialForest {
 
     private void addSource(PowerModel.Source source) {
         String bus = buses.findRepresentative(source.bus());
-        Vertex root = verticesByBus.get(bus);
-        if (root == null) {
+        Vertex existing = verticesByBus.get(bus);
+        if (existing == null) {
             growTree(new Vertex(bus, null, 0, source.name(), Connection.SOURCE, Double.POSITIVE_INFINITY));
             return;
         }
-        while (root.parentBus() != null) {
-            root = getParent(root);
-        }
+
         // Two sources on one island close a loop through the upstream grid.
-        loopClosures.add(new Vertex(bus, root.bus(), 1, source.name(), Connection.SOURCE, Double.POSITIVE_INFINITY));
+        loopClosures.add(new Vertex(
+                bus, getRoot(existing).bus(), 1, source.name(), Connection.SOURCE, Double.POSITIVE_INFINITY));
     }
 
     private void growTree(Vertex root) {
@@ -132,7 +139,7 @@ final class RadialForest {
                         parent.bus(),
                         parent.depth() + 1,
                         first.name(),
-                        first.isTransformer() ? Connection.TRANSFORMER : Connection.LINE,
+                        first.kind() == PowerModel.BranchKind.TRANSFORMER ? Connection.TRANSFORMER : Connection.LINE,
                         computeParallelRatingVa(branches));
                 if (verticesByBus.putIfAbsent(bus, child) == null) {
                     queue.add(child);
@@ -150,7 +157,8 @@ final class RadialForest {
         double admittance =
                 branches.stream().mapToDouble(branch -> 1 / branch.impedance()).sum();
         return branches.stream()
-                .mapToDouble(branch -> branch.ratingVa() * (hasImpedances ? admittance * branch.impedance() : 1))
+                .mapToDouble(
+                        branch -> branch.getUsableRatingVa() * (hasImpedances ? admittance * branch.impedance() : 1))
                 .min()
                 .orElseThrow();
     }

@@ -11,15 +11,23 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
 import org.gridmarket.scenario.importer.network.PowerModel.Injection;
+import org.gridmarket.scenario.importer.network.PowerModel.Source;
 import org.gridmarket.scenario.importer.network.RadialForest.Connection;
 import org.gridmarket.scenario.importer.network.RadialForest.Vertex;
 
 /**
  * A part of the network that one rating limits. A section starts at each source, transformer and mesh, at each line
  * that leaves one of those, and at each line that is weaker than the section above it.
+ *
+ * @param sources those that supply the section's island; empty unless the section is a root
  */
 record Section(
-        String name, double ratingVa, List<Section> children, List<Injection> injections, List<FlexibleUnit> units) {
+        String name,
+        double ratingVa,
+        List<Section> children,
+        List<Injection> injections,
+        List<FlexibleUnit> units,
+        List<Source> sources) {
     /** Ratings that differ only by floating-point noise are equal. */
     private static final double RATING_TOLERANCE = 1e-6;
 
@@ -40,7 +48,11 @@ record Section(
                     && vertex.ratingVa() >= above.ratingVa() * (1 - RATING_TOLERANCE);
             sections.put(vertex, continuesSection ? above : addSection(vertex, above.children()));
         }
-        Section unsupplied = new Section("", 0, List.of(), new ArrayList<>(), new ArrayList<>());
+        for (Source source : model.sources()) {
+            Vertex root = forest.getRoot(requireNonNull(forest.findVertex(source.bus())));
+            requireNonNull(sections.get(root)).sources().add(source);
+        }
+        Section unsupplied = new Section("", 0, List.of(), new ArrayList<>(), new ArrayList<>(), List.of());
         Function<String, Section> locator = bus -> sections.getOrDefault(forest.findVertex(bus), unsupplied);
         model.injections()
                 .forEach(
@@ -60,8 +72,13 @@ record Section(
     }
 
     private static Section addSection(Vertex vertex, List<Section> siblings) {
-        Section section =
-                new Section(vertex.name(), vertex.ratingVa(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Section section = new Section(
+                vertex.name(),
+                vertex.ratingVa(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
         siblings.add(section);
         return section;
     }

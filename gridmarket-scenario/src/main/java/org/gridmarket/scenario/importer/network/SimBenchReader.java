@@ -7,15 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.scenario.csv.CsvTable;
 import org.gridmarket.scenario.csv.ProblemHandler;
 import org.gridmarket.scenario.importer.network.PowerModel.Branch;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a directory of SimBench CSV tables. */
 final class SimBenchReader {
-    private static final Map<String, DeviceKind> DEVICE_KINDS_BY_PROFILE_PREFIX = Map.of(
-            "HLS", DeviceKind.EV, "APLS", DeviceKind.EV, "AIR", DeviceKind.HEAT_PUMP, "SOIL", DeviceKind.HEAT_PUMP);
+    /** The values of {@code calc_type} for an element that balances the network, in lower case. */
+    private static final Set<String> SLACK_TYPES = Set.of("vavm", "vmva", "slack", "sl");
 
     /** A line's amperes and ohms per km, or a transformer's MVA and short-circuit voltage. */
     private record BranchType(double rating, double impedance) {
@@ -34,27 +35,35 @@ final class SimBenchReader {
     }
 
     private final Path directory;
-    private final @Nullable Path generationProfiles;
+    private final List<ProfileTable> generationProfiles;
     private final PowerModel model = new PowerModel();
     private final Map<String, Double> kilovoltsByBus = new HashMap<>();
 
     private SimBenchReader(Path directory, @Nullable Path generationProfiles) {
         this.directory = directory;
-        this.generationProfiles = generationProfiles;
+        addProfileTable("LoadProfile", model.loadProfiles());
+        addProfileTable("RESProfile", model.generationProfiles());
+        addProfileTable("PowerPlantProfile", model.generationProfiles());
+        this.generationProfiles = generationProfiles == null
+                ? model.generationProfiles()
+                : List.of(new CsvProfileTable(generationProfiles));
     }
 
     static PowerModel readModel(Path directory, @Nullable Path generationProfiles, Consumer<String> notes) {
         SimBenchReader reader = new SimBenchReader(directory, generationProfiles);
         reader.readBuses();
-        reader.readLines();
+        reader.readLines(notes);
         reader.readTransformers();
+        reader.readThreeWindingTransformers();
         reader.readConnections();
-        reader.readTable(
-                "Transformer3W",
-                List.of("id"),
-                row -> notes.accept(
-                        "three-winding transformer '" + row.getId("id") + "' is not supported and is left out"));
         return reader.model;
+    }
+
+    private void addProfileTable(String name, List<ProfileTable> destination) {
+        Path file = findTable(name);
+        if (Files.exists(file)) {
+            destination.add(new CsvProfileTable(file));
+        }
     }
 
     private void readBuses() {
@@ -63,10 +72,7 @@ final class SimBenchReader {
                 throw row.createError("id", "the node is defined twice");
             }
         });
-        readTable(
-                "ExternalNet",
-                List.of("id", "node"),
-                row -> model.sources().add(new PowerModel.Source(row.getId("id"), readBus(row, "node"))));
+        readTable("ExternalNet", List.of("id", "node"), this::addExternalNetwork);
         readTable("Switch", List.of("nodeA", "nodeB", "cond"), row -> {
             if (row.getInteger("cond") != 0) {
                 model.couplers().add(new PowerModel.Coupler(readBus(row, "nodeA"), readBus(row, "nodeB")));
@@ -74,7 +80,9 @@ final class SimBenchReader {
         });
     }
 
-    private void readLines() {
+    private void readLines(Consumer<String> notes) {
+        Set<String> directCurrentTypes = new HashSet<>();
+        readTable("DCLineType", List.of("id"), row -> directCurrentTypes.add(row.getId("id")));
         Map<String, BranchType> types = new HashMap<>();
         readTable(
                 "LineType",
@@ -85,6 +93,10 @@ final class SimBenchReader {
                                 readOptional(row, "iMax"),
                                 StrictMath.hypot(readOptional(row, "r"), readOptional(row, "x")))));
         readTable("Line", List.of("id", "nodeA", "nodeB", "type"), row -> {
+            if (directCurrentTypes.contains(row.getText("type"))) {
+                notes.accept("DC line '" + row.getId("id") + "' is not supported and is left out");
+                return;
+            }
             BranchType type = types.getOrDefault(row.getText("type"), BranchType.UNKNOWN);
             String bus = readBus(row, "nodeA");
             model.branches()
@@ -112,61 +124,114 @@ final class SimBenchReader {
                             row.getId("id"),
                             readBus(row, "nodeHV"),
                             bus,
-                            true,
+                            PowerModel.BranchKind.TRANSFORMER,
                             requireNonNull(kilovoltsByBus.get(bus)),
                             PowerModel.MEGA * type.rating() * readMaxLoading(row),
                             type.impedance() / type.rating()));
         });
     }
 
+    private void readThreeWindingTransformers() {
+        for (String side : List.of("HV", "MV", "LV")) {
+            Map<String, Double> ratingsMvaByType = new HashMap<>();
+            readTable(
+                    "Transformer3WType",
+                    List.of("id", "sR" + side),
+                    row -> ratingsMvaByType.put(row.getId("id"), readOptional(row, "sR" + side)));
+            readTable("Transformer3W", List.of("id", "node" + side, "type"), row -> {
+                String bus = readBus(row, "node" + side);
+                double ratingMva = ratingsMvaByType.getOrDefault(row.getText("type"), Double.NaN);
+                model.branches()
+                        .add(Branch.ofWinding(
+                                row.getId("id") + " " + side.toLowerCase(Locale.ROOT),
+                                row.getId("id"),
+                                bus,
+                                requireNonNull(kilovoltsByBus.get(bus)),
+                                PowerModel.MEGA * ratingMva * readMaxLoading(row)));
+            });
+        }
+    }
+
     private void readConnections() {
-        readTable("Load", List.of("id", "node", "pLoad"), row -> {
-            DeviceKind kind = DEVICE_KINDS_BY_PROFILE_PREFIX.get(
-                    row.getText("profile").toUpperCase(Locale.ROOT).split("_", 2)[0]);
-            if (kind == null) {
-                addInjection(row, InjectionKind.LOAD, "pLoad");
-            } else {
-                model.units()
-                        .add(new FlexibleUnit(row.getId("id"), readBus(row, "node"), kind, readWatts(row, "pLoad"), 0));
-            }
-        });
         readTable(
-                "RES", List.of("id", "node", "type", "pRES"), row -> addInjection(row, readGeneratorKind(row), "pRES"));
+                "Load",
+                List.of("id", "node", "pLoad"),
+                row -> model.addLoad(
+                        row.getId("id"),
+                        readBus(row, "node"),
+                        readWatts(row, "pLoad"),
+                        readOptionalText(row, "profile")));
+        readTable("Shunt", List.of("id", "node", "p0"), this::addShunt);
+        readTable(
+                "RES", List.of("id", "node", "type", "pRES"), row -> addGenerator(row, readGeneratorKind(row), "pRES"));
         readTable(
                 "PowerPlant",
                 List.of("id", "node", "pPP"),
-                row -> addInjection(row, InjectionKind.OTHER_GENERATION, "pPP"));
-        readTable("Storage", List.of("id", "node", "sR"), row -> {
-            double watts = readWatts(row, "sR");
-            model.units()
-                    .add(new FlexibleUnit(row.getId("id"), readBus(row, "node"), DeviceKind.BATTERY, watts, watts));
-        });
+                row -> addGenerator(row, InjectionKind.OTHER_GENERATION, "pPP"));
+        readTable(
+                "Storage",
+                List.of("id", "node", "sR"),
+                row -> model.units()
+                        .add(FlexibleUnit.ofSimBenchStorage(
+                                row.getId("id"),
+                                readBus(row, "node"),
+                                readWatts(row, "sR"),
+                                PowerModel.MEGA * readOptional(row, "pMin"),
+                                PowerModel.MEGA * readOptional(row, "pMax"))));
     }
 
-    /** The type decides the daily shape, so an unknown one is an error unless the profile file supplies the shape. */
+    /** Only a slack supplies the network. A Ward equivalent is a fixed load, and any other type is a fixed infeed. */
+    private void addExternalNetwork(CsvTable row) {
+        String type = readCalculationType(row);
+        if (type.isEmpty()) {
+            addSource(row);
+        } else if (type.endsWith("ward")) {
+            addInjection(
+                    row,
+                    InjectionKind.CONSTANT_LOAD,
+                    readWatts(row, "pExtNet") + PowerModel.MEGA * readOptional(row, "pWardShunt", 0));
+        } else {
+            addGenerator(row, InjectionKind.OTHER_GENERATION, "pExtNet");
+        }
+    }
+
+    private void addShunt(CsvTable row) {
+        double busKilovolts = requireNonNull(kilovoltsByBus.get(readBus(row, "node")));
+        double voltageRatio = busKilovolts / readOptional(row, "vmR", busKilovolts);
+        double megawatts = readOptional(row, "p0", 0) * readOptional(row, "step", 1) * voltageRatio * voltageRatio;
+        addInjection(row, InjectionKind.CONSTANT_LOAD, PowerModel.MEGA * megawatts);
+    }
+
+    private void addGenerator(CsvTable row, InjectionKind kind, String powerColumn) {
+        if (SLACK_TYPES.contains(readCalculationType(row))) {
+            addSource(row);
+        } else {
+            addInjection(row, kind, readWatts(row, powerColumn));
+        }
+    }
+
+    private void addSource(CsvTable row) {
+        model.sources().add(new PowerModel.Source(row.getId("id"), readBus(row, "node")));
+    }
+
+    /** The type decides the daily shape, so an unknown one is an error unless a profile table supplies the shape. */
     private InjectionKind readGeneratorKind(CsvTable row) {
         String profile = row.getText("profile");
-        Optional<InjectionKind> kind =
-                InjectionKind.classifyGenerator(row.getText("type")).or(() -> InjectionKind.classifyGenerator(profile));
+        Optional<InjectionKind> kind = InjectionKind.classifyGenerator(row.getText("type"), profile);
         if (kind.isEmpty()
-                && (generationProfiles == null
-                        || CsvTable.findColumns(generationProfiles, List.of(profile))
-                                .isEmpty())) {
+                && generationProfiles.stream()
+                        .allMatch(table -> table.findColumns(List.of(profile)).isEmpty())) {
             throw row.createError(
                     "type",
-                    "expected a type that starts with PV, Wind, Biomass or Hydro, or a profile that is a column of --generation-profiles");
+                    "expected a SimBench type such as PV, Wind, Biomass, Hydro or lv_RES, or a profile that is a column of --generation-profiles");
         }
         return kind.orElse(InjectionKind.OTHER_GENERATION);
     }
 
-    private void addInjection(CsvTable row, InjectionKind kind, String powerColumn) {
+    private void addInjection(CsvTable row, InjectionKind kind, double watts) {
         model.injections()
                 .add(new PowerModel.Injection(
-                        row.getId("id"),
-                        readBus(row, "node"),
-                        kind,
-                        readWatts(row, powerColumn),
-                        row.getText("profile")));
+                        row.getId("id"), readBus(row, "node"), kind, watts, readOptionalText(row, "profile")));
     }
 
     private void readTable(String name, List<String> columns, Consumer<CsvTable> action) {
@@ -198,13 +263,24 @@ final class SimBenchReader {
     }
 
     private static double readMaxLoading(CsvTable row) {
-        double percent = readOptional(row, "loadingMax");
-        return Double.isNaN(percent) ? 1 : percent / 100;
+        return PowerModel.toLoadingFactor(readOptional(row, "loadingMax"));
+    }
+
+    private static String readCalculationType(CsvTable row) {
+        return readOptionalText(row, "calc_type").toLowerCase(Locale.ROOT);
     }
 
     private static double readOptional(CsvTable row, String column) {
-        return row.isEmpty(column) || row.getText(column).equalsIgnoreCase("NULL")
-                ? Double.NaN
+        return readOptional(row, column, Double.NaN);
+    }
+
+    private static double readOptional(CsvTable row, String column, double defaultValue) {
+        return readOptionalText(row, column).isEmpty()
+                ? defaultValue
                 : row.getDecimal(column).doubleValue();
+    }
+
+    private static String readOptionalText(CsvTable row, String column) {
+        return row.getText(column).equalsIgnoreCase("NULL") ? "" : row.getText(column);
     }
 }

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,7 +16,6 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
-import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TestFiles;
 import org.junit.jupiter.api.Test;
@@ -29,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class NetworkImporterTest {
     private static final NetworkImporter.Options OPTIONS =
-            new NetworkImporter.Options(1, 10, new BaseLoadOptions(1, 0, 0, null, null, null));
+            new NetworkImporter.Options(1, 10, new BaseLoadOptions(1, 0, 0, null, null, null, true));
 
     private final List<String> notes = new ArrayList<>();
 
@@ -101,7 +97,7 @@ class NetworkImporterTest {
     @Test
     void takesAGeneratorsKindFromItsProfileNameIfItsTypeIsUnknown() {
         TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;0.4\n");
-        TestFiles.writeFile(directory, "RES.csv", "id;node;type;profile;pRES\nstreet;bus;lv_RES;PV3;0.01\n");
+        TestFiles.writeFile(directory, "RES.csv", "id;node;type;profile;pRES\nstreet;bus;rooftop;PV3;0.01\n");
 
         assertThat(SimBenchReader.readModel(directory, null, notes::add).injections())
                 .map(PowerModel.Injection::kind)
@@ -135,41 +131,6 @@ class NetworkImporterTest {
     }
 
     @Test
-    void readsPandapowerByIndexAndRespectsOpenSwitches() throws IOException {
-        Path file = writePandapower(Map.of(
-                "bus", "{'columns':['vn_kv'],'index':[9,4,7],'data':[[20],[0.4],[0.4]]}",
-                "ext_grid", "{'columns':['bus'],'index':[0],'data':[[9]]}",
-                "trafo",
-                        "{'columns':['name','hv_bus','lv_bus','sn_mva','parallel'],'index':[0],'data':[['T',9,4,0.25,2]]}",
-                "line", "{'columns':['from_bus','to_bus','max_i_ka'],'index':[5],'data':[[4,7,0.1]]}",
-                "switch", "{'columns':['bus','element','et','closed'],'index':[0],'data':[[7,5,'l',false]]}",
-                "load", "{'columns':['bus','p_mw','scaling'],'index':[0,1],'data':[[4,0.1,0.5],[7,0.1,1]]}",
-                "storage", "{'columns':['bus','p_mw','sn_mva'],'index':[3],'data':[[4,0,0.01]]}"));
-
-        Scenario scenario = NetworkImporter.importNetwork(file, OPTIONS, notes::add);
-
-        assertThat(scenario.getNetwork().getNode("T"))
-                .isEqualTo(new NetworkNode("T", "ext_grid 0", NodeKind.FEEDER, 500_000, 500_000));
-        assertThat(scenario.getMarginWatts("T")).isEqualTo(50_000);
-        assertThat(findPeakWatts(scenario, "T")).isEqualTo(50_000);
-        assertThat(TestFiles.readDevices(scenario))
-                .containsExactly(new Device("storage 3", "bus 4", "T", DeviceKind.BATTERY, 10_000, 10_000));
-        assertThat(notes).containsExactly("'load 1' is on an island without a supply and is left out");
-    }
-
-    @Test
-    void namesAReferenceToAnUnknownBus() throws IOException {
-        Path file = writePandapower(Map.of(
-                "bus",
-                "{'columns':[],'index':[],'data':[]}",
-                "ext_grid",
-                "{'columns':['bus'],'index':[0],'data':[[9]]}"));
-
-        assertThatThrownBy(() -> NetworkImporter.importNetwork(file, OPTIONS, notes::add))
-                .hasMessageContaining("table ext_grid, row 0, field bus, value '9'");
-    }
-
-    @Test
     void givesTheDevicesOfAnInteriorNodeALeafAndAveragesProfiles() {
         TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\n");
         TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;a\n");
@@ -179,7 +140,7 @@ class NetworkImporterTest {
                 .mapToObj(index -> "01.01.2016 " + LocalTime.MIDNIGHT.plusMinutes(15L * index) + ";" + index % 2 + "\n")
                 .collect(Collectors.joining());
         BaseLoadOptions baseLoad = new BaseLoadOptions(
-                1, 1, 1, TestFiles.writeFile(directory, "profiles.csv", "time;H0-A_pload\n" + rows), null, null);
+                1, 1, 1, TestFiles.writeFile(directory, "profiles.csv", "time;H0-A_pload\n" + rows), null, null, true);
 
         Scenario scenario =
                 NetworkImporter.importNetwork(directory, new NetworkImporter.Options(1, 10, baseLoad), notes::add);
@@ -189,14 +150,82 @@ class NetworkImporterTest {
         assertThat(scenario.getBaseLoad("grid local")).hasSize(48).allMatch(load -> load.watts() == 2000);
     }
 
-    private Path writePandapower(Map<String, String> frames) throws IOException {
-        Map<String, Object> tables = new HashMap<>();
-        frames.forEach((name, frame) -> tables.put(name, Map.of("_object", frame.replace('\'', '"'))));
-        return TestFiles.writeFile(
-                directory, "network.json", new ObjectMapper().writeValueAsString(Map.of("_object", tables)));
+    @ParameterizedTest
+    @CsvSource({
+        "lv_RES, lv_rural1, SOLAR",
+        "lv_RES, WP4, OTHER_GENERATION",
+        "mv_rural, mv_rural, OTHER_GENERATION",
+        "mixed, hv_mixed, OTHER_GENERATION"
+    })
+    void readsLumpedGeneration(String type, String profile, PowerModel.InjectionKind expectedKind) {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;20\n");
+        TestFiles.writeFile(
+                directory, "RES.csv", "id;node;type;profile;pRES\nlump;bus;" + type + ";" + profile + ";0.4\n");
+
+        assertThat(SimBenchReader.readModel(directory, null, notes::add).injections())
+                .containsExactly(new PowerModel.Injection("lump", "bus", expectedKind, 400_000, profile));
     }
 
-    private static long findPeakWatts(Scenario scenario, String nodeId) {
+    @Test
+    void readsSimBenchEquivalentsShuntsStorageBoundsAndThreeWindingTransformers() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\nh;110\nm;20\nl;10\n");
+        TestFiles.writeFile(
+                directory,
+                "ExternalNet.csv",
+                "id;node;calc_type;pExtNet;pWardShunt\ngrid;h;vavm;NULL;NULL\nward;m;Ward;2;0.5\n");
+        TestFiles.writeFile(directory, "Shunt.csv", "id;node;p0;vmR;step\nbank;l;0.2;20;2\n");
+        TestFiles.writeFile(directory, "Storage.csv", "id;node;sR;pMin;pMax\nstore;l;0.01;-0.004;0\n");
+        TestFiles.writeFile(directory, "Transformer3WType.csv", "id;sRHV;sRMV;sRLV\nx;40;30;10\n");
+        TestFiles.writeFile(directory, "Transformer3W.csv", "id;nodeHV;nodeMV;nodeLV;type;loadingMax\nT;h;m;l;x;120\n");
+
+        Scenario scenario = NetworkImporter.importNetwork(directory, OPTIONS, notes::add);
+
+        assertThat(scenario.getNetwork().getNodes())
+                .map(node -> node.id() + " " + node.importLimitWatts() / 1_000_000)
+                .containsExactly("grid 40", "T hv 40", "T mv 30", "T lv 10");
+        assertThat(scenario.getBaseLoad("T mv")).map(BaseLoad::watts).containsOnly(2_500_000L);
+        assertThat(scenario.getBaseLoad("T lv")).map(BaseLoad::watts).containsOnly(100_000L);
+        assertThat(TestFiles.readDevices(scenario))
+                .containsExactly(new Device("store", "l", "T lv", DeviceKind.BATTERY, 10_000, 4000));
+        assertThat(notes).isEmpty();
+    }
+
+    @Test
+    void readsHourlyProfilesFromTheModelDirectoryUnlessDisabled() {
+        writeModelWithHourlyProfile(IntStream.range(0, 24).filter(hour -> hour != 2));
+        NetworkImporter.Options disabled =
+                new NetworkImporter.Options(1, 10, new BaseLoadOptions(1, 1, 1, null, null, null, false));
+
+        assertThat(NetworkImporter.importNetwork(directory, OPTIONS, notes::add).getBaseLoad("grid local"))
+                .map(BaseLoad::watts)
+                .startsWith(0L, 0L, 1000L, 1000L, 1000L, 1000L, 3000L)
+                .endsWith(23_000L);
+        assertThat(findPeakWatts(NetworkImporter.importNetwork(directory, disabled, notes::add), "grid local"))
+                .isEqualTo(1000);
+        assertThat(notes).singleElement().asString().contains("2016-03-27", "LoadProfile.csv", "25 half hours");
+    }
+
+    @Test
+    void rejectsAProfileThatCoversPartOfADay() {
+        writeModelWithHourlyProfile(IntStream.range(0, 12));
+
+        assertThatThrownBy(() -> NetworkImporter.importNetwork(directory, OPTIONS, notes::add))
+                .hasMessageContainingAll("LoadProfile.csv", "2016-03-27", "13:00");
+    }
+
+    /** Writes a load of 1 kW whose factor is the hour of the day. */
+    private void writeModelWithHourlyProfile(IntStream hours) {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\n");
+        TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;a\n");
+        TestFiles.writeFile(directory, "Load.csv", "id;node;profile;pLoad\nhouse;a;H0-A;0.001\n");
+        TestFiles.writeFile(
+                directory,
+                "LoadProfile.csv",
+                hours.mapToObj(hour -> "27.03.2016 " + hour + ":00;" + hour)
+                        .collect(Collectors.joining("\n", "time;H0-A_pload\n", "")));
+    }
+
+    static long findPeakWatts(Scenario scenario, String nodeId) {
         return scenario.getBaseLoad(nodeId).stream().mapToLong(BaseLoad::watts).reduce(0, Math::max);
     }
 }

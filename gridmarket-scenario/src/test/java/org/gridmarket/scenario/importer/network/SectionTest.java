@@ -26,8 +26,8 @@ class SectionTest {
     @Test
     void parallelBranchesAreFullWhenTheFirstOneIs() {
         model.couplers().add(new PowerModel.Coupler("b", "c"));
-        model.branches().add(new PowerModel.Branch("t1", "a", "b", true, 20, 300_000, 1));
-        model.branches().add(new PowerModel.Branch("t2", "a", "c", true, 20, 300_000, 3));
+        model.branches().add(new PowerModel.Branch("t1", "a", "b", PowerModel.BranchKind.TRANSFORMER, 20, 300_000, 1));
+        model.branches().add(new PowerModel.Branch("t2", "a", "c", PowerModel.BranchKind.TRANSFORMER, 20, 300_000, 3));
 
         assertThat(describeTree()).isEqualTo("[t1 400 []]");
     }
@@ -72,7 +72,7 @@ class SectionTest {
                             line.substring(0, 2),
                             line.substring(0, 1),
                             line.substring(1, 2),
-                            false,
+                            PowerModel.BranchKind.LINE,
                             0.4,
                             1000 * Double.parseDouble(line.substring(3)),
                             1));
