@@ -10,6 +10,7 @@ import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.simulation.SkippedRows;
+import org.gridmarket.simulation.report.AssetsFile;
 import org.gridmarket.simulation.report.Report;
 import org.gridmarket.simulation.statistics.RunStatistics;
 import org.gridmarket.simulation.statistics.Summary;
@@ -38,7 +39,7 @@ final class SimulateCommand implements Callable<Integer> {
             names = "--output-directory",
             required = true,
             paramLabel = "DIRECTORY",
-            description = "Receives fills.csv, settlement.csv, summary.json and report.html.")
+            description = "Receives fills.csv, settlement.csv, assets.csv, summary.json and report.html.")
     private Path outputDirectory;
 
     @Option(
@@ -79,6 +80,7 @@ final class SimulateCommand implements Callable<Integer> {
         RunStatistics market = runMarket(scenario, parameters, violations);
         Summary summary = market.computeSummary();
         SummaryFormat.writeJson(summary, outputDirectory.resolve(SummaryFormat.FILE_NAME));
+        AssetsFile.writeAssets(outputDirectory.resolve(AssetsFile.FILE_NAME), market.getRankedAssets());
         PrintWriter out = spec.commandLine().getOut();
         SummaryFormat.formatLines(summary).forEach(out::println);
 
@@ -89,7 +91,7 @@ final class SimulateCommand implements Callable<Integer> {
                 title,
                 market,
                 skipsComparison ? null : runFirstCome(scenario, parameters));
-        out.println("Wrote fills.csv, settlement.csv, summary.json and report.html to " + outputDirectory);
+        out.println("Wrote fills.csv, settlement.csv, assets.csv, summary.json and report.html to " + outputDirectory);
         if (audits) {
             violations.listExamples().forEach(out::println);
             out.println("Audit: " + violations.getTotalCount() + " violations");

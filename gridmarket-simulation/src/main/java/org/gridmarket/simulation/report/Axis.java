@@ -14,7 +14,7 @@ import org.gridmarket.simulation.statistics.SlotGrid;
 /** The horizontal axis of a chart: evenly spaced points, some of them labelled. */
 record Axis(int pointCount, Map<Integer, String> labelsByIndex) {
     private static final long HOUR_MILLIS = 3_600_000;
-    private static final int MAX_LABEL_COUNT = 8;
+    private static final int MAX_LABEL_COUNT = 5;
 
     /** Returns an axis with the points 0% to 100%. */
     static Axis ofPercentiles() {
@@ -28,7 +28,7 @@ record Axis(int pointCount, Map<Integer, String> labelsByIndex) {
     /** Returns an axis with one point per slot, labelled with UTC hours, and with the date at midnight. */
     static Axis ofSlots(RunStatistics run) {
         SlotGrid grid = run.getGrid();
-        long minStepHours = run.getSlotCount() * grid.slotMillis() / HOUR_MILLIS / MAX_LABEL_COUNT;
+        long minStepHours = run.getSlotCount() * grid.slotMillis() / HOUR_MILLIS / MAX_LABEL_COUNT + 1;
         long stepHours = LongStream.of(1, 3, 6, 12)
                 .filter(hours -> hours >= minStepHours)
                 .findFirst()

@@ -2,6 +2,7 @@ package org.gridmarket.simulation.report;
 
 import com.google.common.html.HtmlEscapers;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Builds markup. Every text and attribute value is escaped; only tag and attribute names are trusted. */
 final class Html {
@@ -34,18 +35,32 @@ final class Html {
     }
 
     void addTable(List<String> headings, List<List<String>> rows) {
-        openElement("div", "class", "table");
-        openElement("table");
-        addRow("th", headings);
-        rows.forEach(row -> addRow("td", row));
-        closeElement("table");
-        closeElement("div");
+        writeTable("table", headings, rows, (heading, cell) -> addElement("td", cell));
     }
 
-    private void addRow(String cellTag, List<String> cells) {
+    /** Adds a table whose rows become labelled cards on a narrow screen. */
+    void addWideTable(List<String> headings, List<List<String>> rows) {
+        writeTable("table wide", headings, rows, (heading, cell) -> addElement("td", cell, "data-label", heading));
+    }
+
+    private void writeTable(
+            String styleClass, List<String> headings, List<List<String>> rows, BiConsumer<String, String> cellWriter) {
+        openElement("div", "class", styleClass);
+        openElement("table");
+        openElement("thead");
         openElement("tr");
-        cells.forEach(cell -> addElement(cellTag, cell));
+        headings.forEach(heading -> addElement("th", heading));
         closeElement("tr");
+        closeElement("thead");
+        for (List<String> row : rows) {
+            openElement("tr");
+            for (int index = 0; index < row.size(); index++) {
+                cellWriter.accept(headings.get(index), row.get(index));
+            }
+            closeElement("tr");
+        }
+        closeElement("table");
+        closeElement("div");
     }
 
     void addCharts(List<LineChart> charts) {

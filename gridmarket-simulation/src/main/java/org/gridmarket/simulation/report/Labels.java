@@ -1,12 +1,19 @@
 package org.gridmarket.simulation.report;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.NodeKind;
 
 /** Formats names and quantities for the report. */
 final class Labels {
+    private static final DateTimeFormatter TIME_FORMAT =
+            DateTimeFormatter.ofPattern("d MMM HH:mm", Locale.US).withZone(ZoneOffset.UTC);
+
     private Labels() {}
 
     /** Converts a name such as {@code hot_water} to {@code Hot water}. */
@@ -31,5 +38,20 @@ final class Labels {
 
     static String formatMoney(long amount) {
         return String.format(Locale.ROOT, "%,.2f GBP", Units.toPounds(amount));
+    }
+
+    static String formatPower(long watts) {
+        return String.format(Locale.ROOT, "%,.1f kW", Units.toKilo(watts));
+    }
+
+    static String formatHours(long millis) {
+        return BigDecimal.valueOf(millis)
+                .divide(BigDecimal.valueOf(3_600_000), 2, RoundingMode.HALF_UP)
+                .stripTrailingZeros()
+                .toPlainString();
+    }
+
+    static String formatTime(long epochMillis) {
+        return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
     }
 }

@@ -11,10 +11,12 @@ import java.util.stream.IntStream;
 
 /** An SVG line chart whose value axis includes zero. Its size is bounded whatever the number of points. */
 final class LineChart {
-    private static final int WIDTH = 540;
-    private static final int HEIGHT = 220;
-    private static final int LEFT = 48;
-    private static final int RIGHT = WIDTH - 18;
+    /** Near the width of a phone, so that labels keep their size there. */
+    private static final int WIDTH = 360;
+
+    private static final int HEIGHT = 190;
+    private static final int LEFT = 42;
+    private static final int RIGHT = WIDTH - 20;
     private static final int TOP = 10;
     private static final int BOTTOM = HEIGHT - 24;
     private static final int MAX_POINT_COUNT = 1000;

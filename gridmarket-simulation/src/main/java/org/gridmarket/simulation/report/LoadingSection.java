@@ -1,15 +1,20 @@
 package org.gridmarket.simulation.report;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.simulation.statistics.AssetLoading;
+import org.gridmarket.simulation.statistics.LimitUsage;
 import org.gridmarket.simulation.statistics.NodeLoading;
+import org.gridmarket.simulation.statistics.OverloadCause;
 import org.gridmarket.simulation.statistics.RunStatistics;
 
 /** The report's section on flow against limits. It summarizes all nodes and draws the most congested ones. */
@@ -20,102 +25,131 @@ final class LoadingSection {
         long getWatts(NodeLoading node, int slotIndex);
     }
 
-    /** The flows under one allocation. All instances list the nodes in the same order. */
-    private record Flows(String label, String styleClass, Power power, List<PeakLoading> peaks) {
-        static Flows compute(String label, String styleClass, RunStatistics run, Power power) {
-            List<PeakLoading> peaks = run.getLoading().getNodes().stream()
-                    .map(node -> PeakLoading.compute(node, run.getSlotCount(), slot -> power.getWatts(node, slot)))
+    /** The flows of one of the compared cases. */
+    private record Flows(
+            String label, String styleClass, RunStatistics run, Power power, Function<AssetLoading, LimitUsage> usage) {
+        List<AssetLoading> listAssets(NodeKind kind) {
+            return run.getRankedAssets().stream()
+                    .filter(asset -> asset.node().getNode().kind() == kind)
                     .toList();
-            return new Flows(label, styleClass, power, peaks);
+        }
+
+        /** Returns each node's peak loading in its more loaded direction, in ascending order. */
+        double[] sortPeakPercents(List<AssetLoading> assets) {
+            return assets.stream()
+                    .collect(Collectors.toMap(
+                            AssetLoading::getNodeId,
+                            asset -> usage.apply(asset).peak().getLoadingPercent(),
+                            Math::max))
+                    .values()
+                    .stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sorted()
+                    .toArray();
         }
     }
 
     private final Axis slotAxis;
-    private final Flows unmanaged;
+    private final Flows market;
 
-    /** In drawing order: unmanaged first and the market last. */
-    private final List<Flows> flowsList = new ArrayList<>();
+    /** The market first, and unmanaged last. */
+    private final List<Flows> cases = new ArrayList<>();
 
     LoadingSection(List<Allocation> allocations) {
-        RunStatistics market = allocations.get(0).statistics();
-        slotAxis = Axis.ofSlots(market);
-        for (Allocation allocation : allocations) {
-            flowsList.add(
-                    0,
-                    Flows.compute(
-                            allocation.label(),
-                            allocation.styleClass(),
-                            allocation.statistics(),
-                            NodeLoading::getFlowWatts));
-        }
-        unmanaged = Flows.compute("Unmanaged", "unmanaged", market, NodeLoading::getUnmanagedFlowWatts);
-        flowsList.add(0, unmanaged);
-    }
-
-    long countOverloadedNodes() {
-        return countOverloaded(flowsList.get(flowsList.size() - 1).peaks());
-    }
-
-    long countUnmanagedOverloadedNodes() {
-        return countOverloaded(unmanaged.peaks());
-    }
-
-    private static long countOverloaded(List<PeakLoading> peaks) {
-        return peaks.stream().filter(PeakLoading::overloaded).count();
+        allocations.forEach(allocation -> cases.add(new Flows(
+                allocation.label(),
+                allocation.styleClass(),
+                allocation.statistics(),
+                NodeLoading::getFlowWatts,
+                AssetLoading::usage)));
+        market = cases.get(0);
+        cases.add(new Flows(
+                "Unmanaged",
+                "unmanaged",
+                market.run(),
+                NodeLoading::getUnmanagedFlowWatts,
+                AssetLoading::unmanagedUsage));
+        slotAxis = Axis.ofSlots(market.run());
     }
 
     void writeTo(Html html) {
         html.addHeading(
                 "Loading against limits",
-                "Flow is base load plus firm schedules, as the mean over each slot; export is negative. Unmanaged is"
-                        + " the same orders at full power from the start of their windows. A node is overloaded when"
-                        + " flexible load takes it beyond a limit; an excess of base load alone does not count.");
-        writeTable(html);
+                "A node is overloaded if its flow exceeds its import or export limit in any slot, whatever the cause.");
+        writeOverloadTable(html);
         List<LineChart> charts = new ArrayList<>();
-        charts.add(buildFlowChart("Whole network", findNodeIndexes(node -> node.parentId() == null)));
-        charts.add(buildPeakChart());
-        for (NodeKind kind : NodeKind.values()) {
-            findNodeIndexes(node -> node.kind() == kind).stream()
-                    .sorted(Comparator.comparingDouble(
-                            index -> -unmanaged.peaks().get(index).percent()))
-                    .limit(CHARTS_PER_KIND)
-                    .forEach(index -> charts.add(buildFlowChart(
-                            Labels.formatKind(kind) + " " + getNode(index).id(), List.of(index))));
+        for (Direction direction : Direction.BOTH) {
+            List<AssetLoading> roots = market.run().getRankedAssets().stream()
+                    .filter(asset -> asset.direction() == direction
+                            && asset.node().getNode().parentId() == null)
+                    .toList();
+            if (roots.stream().anyMatch(LoadingSection::isUsed)) {
+                charts.add(buildFlowChart("Whole network", roots));
+            }
         }
-        html.addCharts(charts.subList(0, 2));
-        html.addHeading("Most congested nodes", "The nodes of each kind with the highest unmanaged loading.");
-        html.addCharts(charts.subList(2, charts.size()));
+        charts.add(buildPeakChart());
+        html.addCharts(charts);
+        html.addHeading(
+                "Most congested nodes",
+                "The highest-ranked assets of each kind. A chart shows one direction, in which an opposite flow counts as 0.");
+        html.addCharts(Arrays.stream(NodeKind.values())
+                .flatMap(kind -> market.listAssets(kind).stream()
+                        .filter(LoadingSection::isUsed)
+                        .limit(CHARTS_PER_KIND)
+                        .map(asset ->
+                                buildFlowChart(Labels.formatKind(kind) + " " + asset.getNodeId(), List.of(asset))))
+                .toList());
     }
 
-    private void writeTable(Html html) {
-        List<String> headings = new ArrayList<>(List.of("Kind", "Nodes"));
-        flowsList.forEach(flows -> headings.add(2, flows.label() + ": overloaded (highest loading)"));
+    private static boolean isUsed(AssetLoading asset) {
+        return asset.isConstraint()
+                || asset.usage().peak().flowWatts() > 0
+                || asset.unmanagedUsage().peak().flowWatts() > 0;
+    }
+
+    private void writeOverloadTable(Html html) {
         List<List<String>> rows = new ArrayList<>();
+        rows.add(buildRow(
+                "All",
+                flows -> Labels.formatCount(
+                        AssetLoading.countOverloadedNodes(flows.run().getRankedAssets(), flows.usage()))));
+        for (OverloadCause cause :
+                List.of(OverloadCause.BASE_LOAD, OverloadCause.DERATING, OverloadCause.FLEXIBLE_LOAD)) {
+            rows.add(buildRow(
+                    "By " + Labels.formatName(cause.name()).toLowerCase(Locale.ROOT),
+                    flows -> Labels.formatCount(
+                            AssetLoading.groupOverloadedNodes(flows.run().getRankedAssets(), flows.usage())
+                                    .getOrDefault(cause, List.of())
+                                    .size())));
+        }
         for (NodeKind kind : NodeKind.values()) {
-            List<Integer> indexes = findNodeIndexes(node -> node.kind() == kind);
-            List<String> row = new ArrayList<>(List.of(Labels.formatKind(kind), Labels.formatCount(indexes.size())));
-            for (Flows flows : flowsList) {
-                List<PeakLoading> peaks =
-                        indexes.stream().map(flows.peaks()::get).toList();
-                double percent =
-                        peaks.stream().mapToDouble(PeakLoading::percent).max().orElse(0);
-                row.add(2, Labels.formatCount(countOverloaded(peaks)) + " (" + Math.round(percent) + "%)");
-            }
-            if (!indexes.isEmpty()) {
-                rows.add(row);
+            int nodeCount = market.listAssets(kind).size() / Direction.BOTH.size();
+            if (nodeCount > 0) {
+                rows.add(buildRow(
+                        Labels.formatKind(kind) + "s, of " + Labels.formatCount(nodeCount),
+                        flows -> describeKind(flows, kind)));
             }
         }
-        html.addTable(headings, rows);
+        html.addTable(buildRow("Overloaded nodes (highest peak loading)", Flows::label), rows);
+    }
+
+    private List<String> buildRow(String label, Function<Flows, String> formatter) {
+        return Stream.concat(Stream.of(label), cases.stream().map(formatter)).toList();
+    }
+
+    private static String describeKind(Flows flows, NodeKind kind) {
+        List<AssetLoading> assets = flows.listAssets(kind);
+        double[] percents = flows.sortPeakPercents(assets);
+        double percent = percents[percents.length - 1];
+        return Labels.formatCount(AssetLoading.countOverloadedNodes(assets, flows.usage())) + " ("
+                + (Double.isFinite(percent) ? Labels.formatCount(Math.round(percent)) + "%" : "limit of 0") + ")";
     }
 
     private LineChart buildPeakChart() {
         LineChart chart =
                 new LineChart("Peak loading of all nodes, lowest to highest (% of limit)", Axis.ofPercentiles());
-        for (Flows flows : flowsList) {
-            double[] percents = flows.peaks().stream()
-                    .mapToDouble(PeakLoading::percent)
-                    .sorted()
-                    .toArray();
+        for (Flows flows : Lists.reverse(cases)) {
+            double[] percents = flows.sortPeakPercents(flows.run().getRankedAssets());
             chart.addSeries(
                     flows.label(),
                     flows.styleClass(),
@@ -125,43 +159,33 @@ final class LoadingSection {
         return chart;
     }
 
-    private LineChart buildFlowChart(String title, List<Integer> nodeIndexes) {
-        boolean usesMegawatts =
-                nodeIndexes.stream().anyMatch(index -> getNode(index).importLimitWatts() >= 5_000_000);
+    /** Draws the sum of {@code assets}, which share a direction. The other direction's limit does not affect the scale. */
+    private LineChart buildFlowChart(String title, List<AssetLoading> assets) {
+        Direction direction = assets.get(0).direction();
+        boolean usesMegawatts = assets.stream().anyMatch(asset -> asset.node().getRatingWatts(direction) >= 5_000_000);
         double unitWatts = usesMegawatts ? 1e6 : 1e3;
-        LineChart chart = new LineChart(title + (usesMegawatts ? " (MW)" : " (kW)"), slotAxis);
-        chart.addSeries("Base load", "base", sumPower(unmanaged, NodeLoading::getBaseWatts, nodeIndexes, unitWatts));
-        boolean hasExport = false;
-        for (Flows flows : flowsList) {
-            IntToDoubleFunction flow = sumPower(flows, flows.power(), nodeIndexes, unitWatts);
-            chart.addSeries(flows.label(), flows.styleClass(), flow);
-            hasExport |=
-                    IntStream.range(0, slotAxis.pointCount()).mapToDouble(flow).anyMatch(value -> value < 0);
+        LineChart chart = new LineChart(
+                title + ", " + direction.name().toLowerCase(Locale.ROOT) + (usesMegawatts ? " (MW)" : " (kW)"),
+                slotAxis);
+        chart.addSeries("Base load", "base", sumPower(market, NodeLoading::getBaseWatts, assets, unitWatts));
+        for (Flows flows : Lists.reverse(cases)) {
+            chart.addSeries(flows.label(), flows.styleClass(), sumPower(flows, flows.power(), assets, unitWatts));
         }
-        for (Direction direction : hasExport ? Direction.BOTH : List.of(Direction.IMPORT)) {
-            Power limit = (node, slotIndex) -> direction.getSign() * node.getLimitWatts(slotIndex, direction);
-            String label = Labels.formatName(direction.name()) + " limit";
-            chart.addSeries(label, "limit", sumPower(unmanaged, limit, nodeIndexes, unitWatts));
-        }
+        Power limit = (node, slotIndex) ->
+                direction.getSign() * node.computeLimit(slotIndex, direction).meanWatts();
+        chart.addSeries(
+                Labels.formatName(direction.name()) + " limit", "limit", sumPower(market, limit, assets, unitWatts));
         return chart;
     }
 
-    private static IntToDoubleFunction sumPower(Flows flows, Power power, List<Integer> nodeIndexes, double unitWatts) {
-        return slotIndex -> nodeIndexes.stream()
-                        .mapToLong(
-                                index -> power.getWatts(flows.peaks().get(index).node(), slotIndex))
-                        .sum()
+    private static IntToDoubleFunction sumPower(Flows flows, Power power, List<AssetLoading> assets, double unitWatts) {
+        return slotIndex -> Math.max(
+                        0,
+                        assets.stream()
+                                .mapToLong(asset -> asset.direction().getSign()
+                                        * power.getWatts(
+                                                flows.run().getLoading().getNode(asset.getNodeId()), slotIndex))
+                                .sum())
                 / unitWatts;
-    }
-
-    private List<Integer> findNodeIndexes(Predicate<NetworkNode> condition) {
-        return IntStream.range(0, unmanaged.peaks().size())
-                .filter(index -> condition.test(getNode(index)))
-                .boxed()
-                .toList();
-    }
-
-    private NetworkNode getNode(int index) {
-        return unmanaged.peaks().get(index).node().getNode();
     }
 }

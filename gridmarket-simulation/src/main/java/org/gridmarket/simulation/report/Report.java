@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.gridmarket.simulation.statistics.RunStatistics;
 import org.gridmarket.simulation.statistics.Summary;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +37,24 @@ public final class Report {
         if (firstCome != null) {
             allocations.add(new Allocation("First come", "first-come", firstCome, firstCome.computeSummary()));
         }
-        LoadingSection loading = new LoadingSection(allocations);
         Html html = new Html();
-        writeHeader(html, title, summary, loading);
-        loading.writeTo(html);
+        writeHeader(html, title, summary);
+        writeExcludedInput(html, summary);
+        ReinforcementSection.writeTo(html, market.getRankedAssets());
+        new LoadingSection(allocations).writeTo(html);
         new ServiceSection(allocations).writeTo(html);
         new MoneySection(allocations).writeTo(html);
         writeParameters(html, summary);
-        String styleSheet = Resources.toString(Resources.getResource(Report.class, "report.css"), UTF_8);
-        Files.writeString(file, HEAD + "<style>\n" + styleSheet + "</style>\n" + html);
+        Files.writeString(
+                file,
+                HEAD + "<style>\n" + readResource("report.css") + "</style>\n" + html + readResource("terms.html"));
     }
 
-    private static void writeHeader(Html html, String title, Summary summary, LoadingSection loading) {
+    private static String readResource(String name) throws IOException {
+        return Resources.toString(Resources.getResource(Report.class, name), UTF_8);
+    }
+
+    private static void writeHeader(Html html, String title, Summary summary) {
         html.addElement("title", title + " - gridmarket simulation");
         html.addElement("h1", title);
         html.addElement(
@@ -58,16 +65,39 @@ public final class Report {
                         + summary.start()
                         + " to " + summary.end()
                         + ". All times are UTC. Flows are linear, with no losses or voltage, and"
-                        + " settlement is on schedules.");
+                        + " settlement is on schedules. Terms are defined at the end.");
         html.openElement("div", "class", "tiles");
         writeTile(html, formatPercent(summary.servedPercent()), "of requested energy served");
         writeTile(
                 html,
-                Labels.formatCount(loading.countOverloadedNodes()),
-                "nodes overloaded (" + Labels.formatCount(loading.countUnmanagedOverloadedNodes()) + " if unmanaged)");
+                Labels.formatCount(summary.overloads().nodeCount()),
+                "nodes overloaded (" + Labels.formatCount(summary.overloads().unmanagedNodeCount()) + " if unmanaged)");
         writeTile(html, formatPrice(summary.money().supplyCostPerMwh()), "supply cost");
         writeTile(html, formatPercent(summary.money().rentPercentOfCharges()), "of charges is congestion rent");
         writeTile(html, Labels.formatEnergy(summary.curtailment().energyWh()), "curtailed");
+        html.closeElement("div");
+    }
+
+    /** Skipped rows and refused commands are in no other figure, so they would make the service look better. */
+    private static void writeExcludedInput(Html html, Summary summary) {
+        Summary.SkippedRows skipped = summary.skippedRows();
+        Map<String, Long> refusalCounts = summary.commands().refusalCounts();
+        if (skipped.rowCount() == 0 && refusalCounts.isEmpty()) {
+            return;
+        }
+        html.openElement("div", "class", "warning");
+        html.addElement("strong", "Input that the figures exclude");
+        if (skipped.rowCount() > 0) {
+            html.addElement(
+                    "p",
+                    "Input rows skipped: " + Labels.formatCount(skipped.rowCount())
+                            + (skipped.rowCount() > skipped.examples().size() ? ", such as these" : ""));
+            html.openElement("ul");
+            skipped.examples().forEach(reason -> html.addElement("li", reason));
+            html.closeElement("ul");
+        }
+        refusalCounts.forEach((reason, count) ->
+                html.addElement("p", "Commands refused as " + reason + ": " + Labels.formatCount(count)));
         html.closeElement("div");
     }
 

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.simulation.statistics.HomeDistribution;
 import org.gridmarket.simulation.statistics.ServiceTally;
 import org.gridmarket.simulation.statistics.Summary;
@@ -30,24 +31,33 @@ final class ServiceSection {
         writeComparison(html, "Day of the deadline", ServiceSection::describeDays);
         html.addHeading(
                 "Spread over homes",
-                "Each line ranks the homes of one level from the worst served to the best. A flat line is an even"
+                "Each line ranks the homes that bought or sold at one level from the worst served to the best. A flat line is an even"
                         + " spread. Early and late are the first and last fifth of the orders placed on one feeder"
                         + " for one day, level and kind of device.");
-        html.addCharts(ServiceLevel.ALL.stream()
-                .filter(level -> allocations
-                        .get(0)
-                        .summary()
-                        .levels()
-                        .containsKey(level.name().toLowerCase(Locale.ROOT)))
-                .map(this::buildHomeChart)
-                .toList());
-        writeComparison(html, "Share served", ServiceSection::describeFairness);
+        for (Side side : Side.values()) {
+            Map<String, Summary.Level> levels = allocations.get(0).summary().selectLevels(side);
+            if (!levels.isEmpty()) {
+                html.addCharts(ServiceLevel.ALL.stream()
+                        .filter(level -> levels.containsKey(level.name().toLowerCase(Locale.ROOT)))
+                        .map(level -> buildHomeChart(side, level))
+                        .toList());
+                writeComparison(
+                        html,
+                        "Share served, " + formatParticipants(side),
+                        summary -> describeFairness(summary.selectLevels(side)));
+            }
+        }
     }
 
-    private LineChart buildHomeChart(ServiceLevel level) {
-        LineChart chart = new LineChart(Labels.formatName(level.name()) + " homes (% served)", Axis.ofPercentiles());
+    private static String formatParticipants(Side side) {
+        return side == Side.BUY ? "buyers" : "sellers";
+    }
+
+    private LineChart buildHomeChart(Side side, ServiceLevel level) {
+        LineChart chart = new LineChart(
+                Labels.formatName(level.name()) + " " + formatParticipants(side) + " (% served)", Axis.ofPercentiles());
         for (Allocation allocation : allocations) {
-            HomeDistribution homes = allocation.statistics().computeHomeDistribution(level);
+            HomeDistribution homes = allocation.statistics().computeHomeDistribution(side, level);
             chart.addSeries(
                     allocation.label(), allocation.styleClass(), percent -> homes.getPercentile(percent) / 100.0);
         }
@@ -76,6 +86,9 @@ final class ServiceSection {
         addTallies(cells, "Sell", summary.sell().byLevel());
         summary.levels()
                 .forEach((name, level) -> cells.put("Mean price paid, " + name, formatPrice(level.meanPricePerMwh())));
+        summary.sellLevels()
+                .forEach((name, level) ->
+                        cells.put("Mean price received by sellers, " + name, formatPrice(level.meanPricePerMwh())));
         cells.put(
                 "Energy filled at the time of the command",
                 formatPercent(summary.commands().energyFilledAtCommandPercent()));
@@ -99,9 +112,9 @@ final class ServiceSection {
         });
     }
 
-    private static Map<String, String> describeFairness(Summary summary) {
+    private static Map<String, String> describeFairness(Map<String, Summary.Level> levels) {
         Map<String, String> cells = new LinkedHashMap<>();
-        summary.levels().forEach((name, level) -> {
+        levels.forEach((name, level) -> {
             String prefix = Labels.formatName(name) + ": ";
             cells.put(
                     prefix + "worst 1% / mean home",

@@ -1,40 +1,48 @@
 package org.gridmarket.simulation.statistics;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 
-/** A feeder's uncounted orders, its flexible import, and the service that its homes' buy orders received. */
+/** A feeder's uncounted orders, its flexible import, and the service that its homes' orders received. */
 final class FeederRecord {
+    private record OrderClass(Side side, ServiceLevel level) {}
+
+    /** The energy of one class of orders, by home index. */
+    private record HomeEnergy(LongArrayList requestedWh, LongArrayList servedWh) {
+        void addOrder(OrderRecord order) {
+            int homeIndex = order.device.homeIndex;
+            while (requestedWh.size() <= homeIndex) {
+                requestedWh.add(0);
+                servedWh.add(0);
+            }
+            requestedWh.set(homeIndex, requestedWh.getLong(homeIndex) + order.terms.energyWh());
+            servedWh.set(homeIndex, servedWh.getLong(homeIndex) + order.getServedWh());
+        }
+    }
+
     final String id;
 
     /** Power times duration, which is exact, whereas each change rounds its energy to whole Wh. */
     final SlotSeries importJoules;
 
     final SlotSeries unmanagedImportJoules;
-    private final Map<ServiceLevel, ServiceTally> talliesByLevel = new EnumMap<>(ServiceLevel.class);
+    private final Map<OrderClass, ServiceTally> talliesByClass = new HashMap<>();
     private final List<OrderRecord> orders = new ArrayList<>();
 
-    /** Indexed by level, then home. */
-    private final long[][] homeRequestedWh = new long[ServiceLevel.ALL.size()][0];
-
-    private final long[][] homeServedWh = new long[ServiceLevel.ALL.size()][0];
+    private final Map<OrderClass, HomeEnergy> homeEnergyByClass = new HashMap<>();
+    final List<Shortfall> shortfalls = new ArrayList<>();
     int deviceCount;
 
     FeederRecord(String id, SlotGrid grid) {
         this.id = id;
         this.importJoules = new SlotSeries(grid);
         this.unmanagedImportJoules = new SlotSeries(grid);
-    }
-
-    void addDevices(int addedDeviceCount, int totalHomeCount) {
-        deviceCount += addedDeviceCount;
-        Arrays.setAll(homeRequestedWh, level -> Arrays.copyOf(homeRequestedWh[level], totalHomeCount));
-        Arrays.setAll(homeServedWh, level -> Arrays.copyOf(homeServedWh[level], totalHomeCount));
     }
 
     void addOrder(OrderRecord order) {
@@ -51,23 +59,33 @@ final class FeederRecord {
         return endedOrders;
     }
 
-    void countPurchase(OrderRecord order) {
-        ServiceLevel level = order.terms.serviceLevel();
-        getTally(level).add(order);
-        homeRequestedWh[level.ordinal()][order.device.homeIndex] += order.terms.energyWh();
-        homeServedWh[level.ordinal()][order.device.homeIndex] += order.getServedWh();
+    /** Counts an order that ended without being cancelled. */
+    void countOrder(OrderRecord order) {
+        getTally(order.terms.side(), order.terms.serviceLevel()).add(order);
+        getHomeEnergy(order.terms.side(), order.terms.serviceLevel()).addOrder(order);
+        Shortfall shortfall = order.findShortfall();
+        if (shortfall != null) {
+            shortfalls.add(shortfall);
+        }
     }
 
-    ServiceTally getTally(ServiceLevel level) {
-        return talliesByLevel.computeIfAbsent(level, key -> new ServiceTally());
+    ServiceTally getTally(Side side, ServiceLevel level) {
+        return talliesByClass.computeIfAbsent(new OrderClass(side, level), key -> new ServiceTally());
     }
 
-    void addHomesTo(HomeDistribution distribution, ServiceLevel level) {
-        long[] requestedWh = homeRequestedWh[level.ordinal()];
-        for (int homeIndex = 0; homeIndex < requestedWh.length; homeIndex++) {
-            if (requestedWh[homeIndex] > 0) {
-                distribution.add(homeServedWh[level.ordinal()][homeIndex], requestedWh[homeIndex]);
+    void addHomesTo(HomeDistribution distribution, Side side, ServiceLevel level) {
+        HomeEnergy energy = getHomeEnergy(side, level);
+        for (int homeIndex = 0; homeIndex < energy.requestedWh().size(); homeIndex++) {
+            if (energy.requestedWh().getLong(homeIndex) > 0) {
+                distribution.add(
+                        energy.servedWh().getLong(homeIndex),
+                        energy.requestedWh().getLong(homeIndex));
             }
         }
+    }
+
+    private HomeEnergy getHomeEnergy(Side side, ServiceLevel level) {
+        return homeEnergyByClass.computeIfAbsent(
+                new OrderClass(side, level), key -> new HomeEnergy(new LongArrayList(), new LongArrayList()));
     }
 }

@@ -2,10 +2,10 @@ package org.gridmarket.simulation.statistics;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
@@ -24,17 +24,19 @@ public final class NetworkLoading {
         return List.copyOf(nodesById.values());
     }
 
-    NodeLoading getNode(String nodeId) {
+    public NodeLoading getNode(String nodeId) {
         return requireNonNull(nodesById.get(nodeId), nodeId);
     }
 
     /**
-     * Records the base load or the limit that {@code operation} sets. Each half hour's base load must be set once.
+     * Records the base load, limit or margin that {@code operation} sets. Each half hour's base load must be set once.
      * Operations of different trees may be added concurrently.
      */
     public void addOperation(Operation operation) {
         if (operation instanceof Operation.SetLimit limit) {
             getNode(limit.marketId()).limitChanges.add(limit);
+        } else if (operation instanceof Operation.SetMargin margin) {
+            getNode(margin.marketId()).marginWatts = margin.marginWatts();
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             SlotSeries watts = new SlotSeries(grid);
             for (BaseLoad load : baseLoad.loads()) {
@@ -42,21 +44,24 @@ public final class NetworkLoading {
                     watts.add(load.startMillis() + offset, load.watts());
                 }
             }
-            visitPath(baseLoad.marketId(), node -> node.baseWatts.addAll(watts));
+            listPath(baseLoad.marketId()).forEach(node -> node.baseWatts.addAll(watts));
         }
     }
 
     void addFeeder(FeederRecord feeder) {
-        visitPath(feeder.id, node -> {
+        listPath(feeder.id).forEach(node -> {
             node.deviceCount += feeder.deviceCount;
             node.importJoules.addAll(feeder.importJoules);
             node.unmanagedImportJoules.addAll(feeder.unmanagedImportJoules);
         });
     }
 
-    private void visitPath(String nodeId, Consumer<NodeLoading> visitor) {
+    /** Returns the node and its ancestors, the root last. */
+    List<NodeLoading> listPath(String nodeId) {
+        List<NodeLoading> path = new ArrayList<>();
         for (String id = nodeId; id != null; id = getNode(id).getNode().parentId()) {
-            visitor.accept(getNode(id));
+            path.add(getNode(id));
         }
+        return path;
     }
 }

@@ -8,12 +8,24 @@ import org.gridmarket.core.network.NetworkNode;
 
 /** A node's net import and limits by slot. Every power is the mean over its slot and covers the subtree. */
 public final class NodeLoading {
+    /** A full node's mean flow is slightly below its limit, because windows begin and end inside slots. */
+    private static final double AT_LIMIT_SHARE = 0.98;
+
+    /**
+     * The limit in one slot and direction.
+     *
+     * @param permittedWatts the most flow that is not an overload by flexible load: the mean of the limit, or of the
+     *     base load where that is more
+     */
+    public record SlotLimit(long meanWatts, long lowestWatts, long permittedWatts) {}
+
     final List<SetLimit> limitChanges = new ArrayList<>();
     final SlotSeries baseWatts;
     final SlotSeries importJoules;
     final SlotSeries unmanagedImportJoules;
     long deviceCount;
     long rent;
+    long marginWatts;
     private final NetworkNode node;
     private final SlotGrid grid;
 
@@ -52,21 +64,25 @@ public final class NodeLoading {
         return baseWatts.get(slotIndex) + grid.toMeanWatts(unmanagedImportJoules.get(slotIndex));
     }
 
-    public long getLimitWatts(int slotIndex, Direction direction) {
-        return computeMeanLimitWatts(slotIndex, direction, 0);
+    /** Returns the limit that applies without events. */
+    public long getRatingWatts(Direction direction) {
+        return direction == Direction.IMPORT ? node.importLimitWatts() : node.exportLimitWatts();
     }
 
-    /** Returns the most flow that is not an overload by flexible load: the limit, or the base load where that is more. */
-    public long getPermittedWatts(int slotIndex, Direction direction) {
-        return computeMeanLimitWatts(slotIndex, direction, direction.getSign() * getBaseWatts(slotIndex));
+    /** Returns whether {@code flowWatts}, which is positive in the direction of {@code limit}, leaves nothing to sell. */
+    boolean isAtLimit(long flowWatts, SlotLimit limit) {
+        return flowWatts >= AT_LIMIT_SHARE * limit.lowestWatts() - marginWatts;
     }
 
-    private long computeMeanLimitWatts(int slotIndex, Direction direction, long minimumWatts) {
+    public SlotLimit computeLimit(int slotIndex, Direction direction) {
+        long directedBaseWatts = direction.getSign() * getBaseWatts(slotIndex);
         boolean isImport = direction == Direction.IMPORT;
         long slotEndMillis = grid.getSlotStartMillis(slotIndex + 1);
         double meanWatts = 0;
+        double permittedWatts = 0;
+        long lowestWatts = Long.MAX_VALUE;
         for (long fromMillis = grid.getSlotStartMillis(slotIndex); fromMillis < slotEndMillis; ) {
-            long watts = isImport ? node.importLimitWatts() : node.exportLimitWatts();
+            long watts = getRatingWatts(direction);
             long toMillis = slotEndMillis;
             for (SetLimit change : limitChanges) {
                 if (change.startMillis() > fromMillis) {
@@ -76,9 +92,12 @@ public final class NodeLoading {
                     watts = isImport ? change.importLimitWatts() : change.exportLimitWatts();
                 }
             }
-            meanWatts += (double) Math.max(watts, minimumWatts) * (toMillis - fromMillis) / grid.slotMillis();
+            double share = (double) (toMillis - fromMillis) / grid.slotMillis();
+            meanWatts += share * watts;
+            permittedWatts += share * Math.max(watts, directedBaseWatts);
+            lowestWatts = Math.min(lowestWatts, watts);
             fromMillis = toMillis;
         }
-        return Math.round(meanWatts);
+        return new SlotLimit(Math.round(meanWatts), lowestWatts, Math.round(permittedWatts));
     }
 }

@@ -58,8 +58,7 @@ final class OrderRecord {
 
     /** Adds the import that the order causes with no market: full power from the start of its window. */
     void addUnmanagedImport(SlotSeries importJoules, SlotGrid grid, long untilMillis) {
-        long ratingWatts = terms.side() == Side.BUY ? device.maxImportWatts : device.maxExportWatts;
-        long watts = Math.min(terms.maxPowerWatts(), ratingWatts);
+        long watts = getMaxWatts();
         long endMillis = Math.min(untilMillis, Math.min(terms.deadlineMillis(), cancelledMillis));
         long remainingWh = terms.energyWh();
         for (long fromMillis = startMillis; fromMillis < endMillis && remainingWh > 0; ) {
@@ -69,5 +68,24 @@ final class OrderRecord {
             remainingWh -= energyWh;
             fromMillis = toMillis;
         }
+    }
+
+    /** Returns null if the order was served in full, or could take no energy. */
+    @Nullable
+    Shortfall findShortfall() {
+        return getServedWh() == terms.energyWh() || startMillis >= terms.deadlineMillis() || getMaxWatts() == 0
+                ? null
+                : new Shortfall(
+                        terms.side().getDirection(),
+                        startMillis,
+                        terms.deadlineMillis(),
+                        getMaxWatts(),
+                        terms.energyWh(),
+                        getServedWh());
+    }
+
+    private long getMaxWatts() {
+        return Math.min(
+                terms.maxPowerWatts(), terms.side() == Side.BUY ? device.maxImportWatts : device.maxExportWatts);
     }
 }

@@ -2,12 +2,17 @@ package org.gridmarket.simulation.statistics;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 
 /** The statistics of a whole run. The getters are valid after {@link #finish}. */
 public final class RunStatistics {
+    private static final int MAX_SKIPPED_ROW_EXAMPLES = 10;
+
     final ServiceStatistics service = new ServiceStatistics();
     final List<FeederRecord> feeders = new ArrayList<>();
     private final List<ShardStatistics> shards = new ArrayList<>();
@@ -15,6 +20,9 @@ public final class RunStatistics {
     private final SlotGrid grid;
     private final EventTotals totals;
     private final NetworkLoading loading;
+    private final NavigableSet<String> skippedRowExamples = new TreeSet<>();
+    private long skippedRowCount;
+    private List<AssetLoading> rankedAssets = List.of();
     private int slotCount;
 
     public RunStatistics(Network network, MarketParameters parameters, long startMillis) {
@@ -30,6 +38,19 @@ public final class RunStatistics {
         return shard;
     }
 
+    /** Counts an input row that no market decided. The examples are sorted, so thread order does not affect them. */
+    public synchronized void addSkippedRow(String reason) {
+        skippedRowCount++;
+        skippedRowExamples.add(reason);
+        if (skippedRowExamples.size() > MAX_SKIPPED_ROW_EXAMPLES) {
+            skippedRowExamples.pollLast();
+        }
+    }
+
+    synchronized Summary.SkippedRows getSkippedRows() {
+        return new Summary.SkippedRows(skippedRowCount, List.copyOf(skippedRowExamples));
+    }
+
     /** Counts the remaining orders and merges the shards, which must have stopped at {@code endMillis}. */
     public void finish(long endMillis) {
         slotCount = grid.getSlotIndex(endMillis);
@@ -41,6 +62,7 @@ public final class RunStatistics {
         }
         shards.clear();
         feeders.forEach(loading::addFeeder);
+        rankedAssets = AssetLoading.rankAssets(this);
     }
 
     public Summary computeSummary() {
@@ -63,9 +85,14 @@ public final class RunStatistics {
         return loading;
     }
 
-    public HomeDistribution computeHomeDistribution(ServiceLevel level) {
+    /** Returns both directions of every node, the most in need of reinforcement first. */
+    public List<AssetLoading> getRankedAssets() {
+        return rankedAssets;
+    }
+
+    public HomeDistribution computeHomeDistribution(Side side, ServiceLevel level) {
         HomeDistribution distribution = new HomeDistribution();
-        feeders.forEach(feeder -> feeder.addHomesTo(distribution, level));
+        feeders.forEach(feeder -> feeder.addHomesTo(distribution, side, level));
         return distribution;
     }
 }

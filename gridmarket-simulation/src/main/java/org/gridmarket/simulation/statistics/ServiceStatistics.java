@@ -15,7 +15,7 @@ import org.gridmarket.core.order.Side;
 /** Totals over the ended orders of a run. All shards add to one instance; the sums commute. */
 final class ServiceStatistics {
     /** The orders of one feeder that are comparable by arrival time. A feeder's homes share every constraint. */
-    private record Cohort(ServiceLevel level, DeviceKind kind, long day) {}
+    private record Cohort(Side side, ServiceLevel level, DeviceKind kind, long day) {}
 
     record ArrivalFifths(ServiceTally earliest, ServiceTally latest) {}
 
@@ -23,6 +23,7 @@ final class ServiceStatistics {
         final ServiceTally total = new ServiceTally();
         final Map<ServiceLevel, ServiceTally> byLevel = new EnumMap<>(ServiceLevel.class);
         final SortedMap<LocalDate, ServiceTally> byDay = new TreeMap<>();
+        private final Map<ServiceLevel, LevelTallies> levels = new EnumMap<>(ServiceLevel.class);
 
         private void add(OrderRecord order) {
             total.add(order);
@@ -33,22 +34,21 @@ final class ServiceStatistics {
         }
     }
 
-    /** The buy orders of one service level. The energy and the amount include cancelled orders. */
+    /** The orders of one side and service level. The energy and the amount include cancelled orders. */
     static final class LevelTallies {
         final Map<DeviceKind, ArrivalFifths> arrivalsByKind = new EnumMap<>(DeviceKind.class);
-        long boughtWh;
+        long importWh;
         long paidAmount;
     }
 
     private final Map<Side, SideTallies> sides = new EnumMap<>(Side.class);
-    private final Map<ServiceLevel, LevelTallies> levels = new EnumMap<>(ServiceLevel.class);
 
     SideTallies getSide(Side side) {
         return sides.computeIfAbsent(side, key -> new SideTallies());
     }
 
-    LevelTallies getLevel(ServiceLevel level) {
-        return levels.computeIfAbsent(level, key -> new LevelTallies());
+    LevelTallies getLevel(Side side, ServiceLevel level) {
+        return getSide(side).levels.computeIfAbsent(level, key -> new LevelTallies());
     }
 
     /** Counts {@code orders}, which are in order of arrival and hold whole days of {@code feeder}. */
@@ -56,27 +56,24 @@ final class ServiceStatistics {
         Map<Cohort, List<OrderRecord>> cohorts = new HashMap<>();
         for (OrderRecord order : orders) {
             ServiceLevel level = order.terms.serviceLevel();
-            boolean isPurchase = order.terms.side() == Side.BUY;
-            if (isPurchase) {
-                getLevel(level).boughtWh += order.importWh;
-                getLevel(level).paidAmount += order.amount;
-            }
+            Side side = order.terms.side();
+            getLevel(side, level).importWh += order.importWh;
+            getLevel(side, level).paidAmount += order.amount;
             if (order.isCancelled()) {
                 continue;
             }
             getSide(order.terms.side()).add(order);
-            if (isPurchase) {
-                feeder.countPurchase(order);
-                cohorts.computeIfAbsent(new Cohort(level, order.device.kind, order.getDay()), key -> new ArrayList<>())
-                        .add(order);
-            }
+            feeder.countOrder(order);
+            cohorts.computeIfAbsent(
+                            new Cohort(side, level, order.device.kind, order.getDay()), key -> new ArrayList<>())
+                    .add(order);
         }
         cohorts.forEach(this::addCohort);
     }
 
     private void addCohort(Cohort cohort, List<OrderRecord> orders) {
         for (int index = 0; index < orders.size() / 5; index++) {
-            ArrivalFifths fifths = getLevel(cohort.level())
+            ArrivalFifths fifths = getLevel(cohort.side(), cohort.level())
                     .arrivalsByKind
                     .computeIfAbsent(cohort.kind(), key -> new ArrivalFifths(new ServiceTally(), new ServiceTally()));
             fifths.earliest().add(orders.get(index));

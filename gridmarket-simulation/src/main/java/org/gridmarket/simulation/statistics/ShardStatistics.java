@@ -45,7 +45,7 @@ public final class ShardStatistics {
                 int homeIndex = homeIndexes.computeIfAbsent(device.homeId(), id -> homeIndexes.size());
                 devicesById.put(device.id(), new DeviceRecord(feeder, device, homeIndex));
             }
-            feeder.addDevices(enrolment.devices().size(), homeIndexes.size());
+            feeder.deviceCount += enrolment.devices().size();
         } else if (operation instanceof Operation.OpenMarket opening) {
             homeIndexesByFeederId.remove(opening.marketId());
         }

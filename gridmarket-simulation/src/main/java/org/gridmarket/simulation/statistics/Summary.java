@@ -1,7 +1,9 @@
 package org.gridmarket.simulation.statistics;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.order.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +20,18 @@ public record Summary(
         Service buy,
         Service sell,
         Map<String, Level> levels,
+        Map<String, Level> sellLevels,
+        Overloads overloads,
         Accounts money,
         Commands commands,
+        SkippedRows skippedRows,
         Curtailment curtailment,
         Map<String, Long> parameters) {
 
     /** The uncancelled orders of one side, at their last revision. */
     public record Service(ServiceTally total, Map<String, ServiceTally> byLevel, Map<String, ServiceTally> byDay) {}
 
-    /** The buy orders of one service level. */
+    /** The orders of one service level: buys under {@code levels}, and sells under {@code sellLevels}. */
     public record Level(
             @Nullable BigDecimal meanPricePerMwh, Homes homes, Feeders feeders, Map<String, Arrivals> arrivals) {}
 
@@ -46,6 +51,12 @@ public record Summary(
             @Nullable BigDecimal earliestFifthServedPercent,
             @Nullable BigDecimal latestFifthServedPercent) {}
 
+    /** The nodes whose flow exceeded a limit in any slot. */
+    public record Overloads(int nodeCount, int unmanagedNodeCount, Map<String, List<String>> nodeIdsByCause) {}
+
+    /** The input rows that no market decided. */
+    public record SkippedRows(long rowCount, List<String> examples) {}
+
     public record Accounts(
             BigDecimal chargedGbp,
             BigDecimal paidToDevicesGbp,
@@ -62,4 +73,8 @@ public record Summary(
 
     public record Curtailment(
             long eventCount, long energyWh, @Nullable BigDecimal percentOfFilled) {}
+
+    public Map<String, Level> selectLevels(Side side) {
+        return side == Side.BUY ? levels : sellLevels;
+    }
 }

@@ -38,13 +38,16 @@ final class SummaryBuilder {
                 overall.getServedPercent(),
                 buildService(buy),
                 buildService(sell),
-                mapByName(buy.byLevel, (level, tally) -> buildLevel(run, level)),
-                buildAccounts(totals),
+                mapByName(buy.byLevel, (level, tally) -> buildLevel(run, Side.BUY, level)),
+                mapByName(sell.byLevel, (level, tally) -> buildLevel(run, Side.SELL, level)),
+                buildOverloads(run.getRankedAssets()),
+                buildAccounts(totals, run.getSlotCount()),
                 new Summary.Commands(
                         totals.commandCount,
                         mapByName(totals.refusalCounts, (reason, count) -> count),
                         Ratios.toPercent(totals.filledAtCommandWh, totals.filledWh),
                         Ratios.toPercent(totals.filledOnPlacementCount, totals.placedOrderCount)),
+                run.getSkippedRows(),
                 new Summary.Curtailment(
                         totals.curtailmentCount, curtailedWh, Ratios.toPercent(curtailedWh, totals.filledWh)),
                 parameters.toMap());
@@ -57,12 +60,19 @@ final class SummaryBuilder {
                 mapByName(tallies.byDay, (day, tally) -> tally));
     }
 
-    private static Summary.Level buildLevel(RunStatistics run, ServiceLevel level) {
-        ServiceStatistics.LevelTallies tallies = run.service.getLevel(level);
+    private static Summary.Overloads buildOverloads(List<AssetLoading> assets) {
+        return new Summary.Overloads(
+                AssetLoading.countOverloadedNodes(assets, AssetLoading::usage),
+                AssetLoading.countOverloadedNodes(assets, AssetLoading::unmanagedUsage),
+                mapByName(AssetLoading.groupOverloadedNodes(assets, AssetLoading::usage), (cause, nodeIds) -> nodeIds));
+    }
+
+    private static Summary.Level buildLevel(RunStatistics run, Side side, ServiceLevel level) {
+        ServiceStatistics.LevelTallies tallies = run.service.getLevel(side, level);
         return new Summary.Level(
-                Ratios.toPoundsPerMwh(tallies.paidAmount, tallies.boughtWh),
-                buildHomes(run.computeHomeDistribution(level)),
-                buildFeeders(run.feeders, level),
+                Ratios.toPoundsPerMwh(tallies.paidAmount, tallies.importWh),
+                buildHomes(run.computeHomeDistribution(side, level)),
+                buildFeeders(run.feeders, side, level),
                 mapByName(
                         tallies.arrivalsByKind,
                         (kind, fifths) -> new Summary.Arrivals(
@@ -82,24 +92,25 @@ final class SummaryBuilder {
                 Ratios.toPercent(worst, mean));
     }
 
-    private static Summary.Feeders buildFeeders(List<FeederRecord> feeders, ServiceLevel level) {
+    private static Summary.Feeders buildFeeders(List<FeederRecord> feeders, Side side, ServiceLevel level) {
         List<FeederRecord> bySize = feeders.stream()
-                .filter(feeder -> feeder.getTally(level).getOrderCount() > 0)
+                .filter(feeder -> feeder.getTally(side, level).getOrderCount() > 0)
                 .sorted(Comparator.comparingInt(feeder -> feeder.deviceCount))
                 .toList();
         int fifthSize = (bySize.size() + 4) / 5;
         return new Summary.Feeders(
-                computeServedPercent(bySize.subList(0, fifthSize), level),
-                computeServedPercent(bySize.subList(bySize.size() - fifthSize, bySize.size()), level));
+                computeServedPercent(bySize.subList(0, fifthSize), side, level),
+                computeServedPercent(bySize.subList(bySize.size() - fifthSize, bySize.size()), side, level));
     }
 
-    private static @Nullable BigDecimal computeServedPercent(List<FeederRecord> feeders, ServiceLevel level) {
+    private static @Nullable BigDecimal computeServedPercent(
+            List<FeederRecord> feeders, Side side, ServiceLevel level) {
         ServiceTally sum = new ServiceTally();
-        feeders.forEach(feeder -> sum.addAll(feeder.getTally(level)));
+        feeders.forEach(feeder -> sum.addAll(feeder.getTally(side, level)));
         return sum.getServedPercent();
     }
 
-    private static Summary.Accounts buildAccounts(EventTotals totals) {
+    private static Summary.Accounts buildAccounts(EventTotals totals, int slotCount) {
         long charged = totals.charged.computeSum();
         long paidToSupply = totals.paidToSupply.computeSum();
         long rent = totals.rent.computeSum();
@@ -108,8 +119,26 @@ final class SummaryBuilder {
                 Units.toPounds(totals.paidToDevices.computeSum()),
                 Units.toPounds(paidToSupply),
                 Units.toPounds(rent),
-                Ratios.toPoundsPerMwh(paidToSupply, totals.boughtWh.computeSum() - totals.soldWh.computeSum()),
+                computeSupplyCost(totals, slotCount),
                 Ratios.toPercent(rent, charged));
+    }
+
+    /**
+     * Returns the payment to supply per MWh of net import, over the slots in which buys are at least twice the sells.
+     * Where they nearly cancel, the payment is their price difference, and the quotient is not a price.
+     */
+    private static @Nullable BigDecimal computeSupplyCost(EventTotals totals, int slotCount) {
+        long amount = 0;
+        long importWh = 0;
+        for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
+            long boughtWh = totals.boughtWh.get(slotIndex);
+            long soldWh = totals.soldWh.get(slotIndex);
+            if (boughtWh > 0 && boughtWh >= 2 * soldWh) {
+                amount += totals.paidToSupply.get(slotIndex);
+                importWh += boughtWh - soldWh;
+            }
+        }
+        return Ratios.toPoundsPerMwh(amount, importWh);
     }
 
     private static <K, V, R> Map<String, R> mapByName(Map<K, V> source, BiFunction<K, V, R> converter) {

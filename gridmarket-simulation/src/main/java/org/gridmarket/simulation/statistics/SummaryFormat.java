@@ -44,10 +44,26 @@ public final class SummaryFormat {
                 summary.marketCount() + " markets, " + summary.deviceCount() + " devices, " + commands.commandCount()
                         + " commands, " + summary.start() + " to " + summary.end());
         addLine(lines, "Refused", joinEntries(commands.refusalCounts(), String::valueOf));
+        if (summary.skippedRows().rowCount() > 0) {
+            addLine(
+                    lines,
+                    "Skipped input rows",
+                    String.valueOf(summary.skippedRows().rowCount()));
+        }
+        Summary.Overloads overloads = summary.overloads();
+        addLine(
+                lines,
+                "Nodes overloaded",
+                overloads.nodeCount() + " (" + overloads.unmanagedNodeCount() + " if unmanaged)");
+        addLine(
+                lines,
+                "  by cause",
+                joinEntries(overloads.nodeIdsByCause(), nodeIds -> String.valueOf(nodeIds.size())));
         addLine(lines, "Served", formatPercent(summary.servedPercent()));
         addServiceLines(lines, "buy", summary.buy());
         addServiceLines(lines, "sell", summary.sell());
-        summary.levels().forEach((name, level) -> addLevelLines(lines, name, level));
+        summary.levels().forEach((name, level) -> addLevelLines(lines, "Level " + name, "paid ", level));
+        summary.sellLevels().forEach((name, level) -> addLevelLines(lines, "Sellers, " + name, "received ", level));
         addLine(lines, "Supply cost", formatPrice(money.supplyCostPerMwh()));
         addLine(lines, "Congestion rent", formatPercent(money.rentPercentOfCharges()) + " of charges");
         addLine(
@@ -75,10 +91,10 @@ public final class SummaryFormat {
         addLine(lines, "  " + side + " by day", joinEntries(service.byDay(), formatter));
     }
 
-    private static void addLevelLines(List<String> lines, String name, Summary.Level level) {
+    private static void addLevelLines(List<String> lines, String label, String pricePrefix, Summary.Level level) {
         Summary.Homes homes = level.homes();
         Summary.Feeders feeders = level.feeders();
-        addLine(lines, "Level " + name, "paid " + formatPrice(level.meanPricePerMwh()));
+        addLine(lines, label, pricePrefix + formatPrice(level.meanPricePerMwh()));
         addLine(
                 lines,
                 "  worst 1% / mean home",

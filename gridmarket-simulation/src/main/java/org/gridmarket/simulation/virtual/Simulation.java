@@ -69,11 +69,11 @@ public final class Simulation {
         }
         this.scenario = scenario;
         this.options = options;
-        this.skippedRows = skippedRows;
         supplyEndMillis = scenario.getEndMillis();
         startMillis = computeStartMillis(scenario);
         submittedUntilMillis = startMillis;
         statistics = new RunStatistics(scenario.getNetwork(), parameters, startMillis);
+        this.skippedRows = skippedRows.andThen(statistics::addSkippedRow);
     }
 
     /** Returns the first time at which a slot can be open. Earlier rows are applied at that time. */

@@ -1,31 +1,167 @@
 package org.gridmarket.simulation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.simulation.SmallScenario.FEEDER_ID;
 import static org.gridmarket.simulation.SmallScenario.formatOrder;
+import static org.gridmarket.simulation.SmallScenario.formatTime;
 import static org.gridmarket.simulation.SmallScenario.writeScenario;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.simulation.statistics.RunStatistics;
+import org.gridmarket.simulation.statistics.Summary;
 import org.gridmarket.simulation.virtual.Simulation;
 import org.gridmarket.simulation.virtual.SimulationOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportTest {
     @TempDir
     Path directory;
 
     private String renderReport(String... orders) throws IOException {
-        Scenario scenario = writeScenario(directory, orders);
-        RunStatistics run = new Simulation(scenario, SimulationOptions.of(scenario.getParameters()), reason -> {})
+        writeScenario(directory, orders);
+        return renderReport(runScenario());
+    }
+
+    private RunStatistics runScenario() {
+        Scenario scenario = Scenario.open(directory);
+        return new Simulation(scenario, SimulationOptions.of(scenario.getParameters()), reason -> {})
                 .runWithoutResultFiles();
+    }
+
+    private String renderReport(RunStatistics run) throws IOException {
         Path file = directory.resolve(Report.FILE_NAME);
         Report.writeReport(file, "<img>", run, null);
         return Files.readString(file);
+    }
+
+    /** Returns the rows of assets.csv, with short forms of the feeder's id and the date. */
+    private List<String> renderAssets(RunStatistics run) throws IOException {
+        Path file = directory.resolve(AssetsFile.FILE_NAME);
+        AssetsFile.writeAssets(file, run.getRankedAssets());
+        return Files.readString(file)
+                .replace(FEEDER_ID, "f")
+                .replace("2027-01-12T", "")
+                .lines()
+                .skip(1)
+                .toList();
+    }
+
+    private void replaceText(String fileName, String target, String replacement) throws IOException {
+        Path file = directory.resolve(fileName);
+        Files.writeString(file, Files.readString(file).replace(target, replacement));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.5, 0.5, 1", "0, 2, 4"})
+    void countsAndNamesAnOverloadByBaseLoad(String limitKw, String excessKw, String excessKwh) throws IOException {
+        writeScenario(directory);
+        replaceText("network.csv", "12,12", limitKw + ",12");
+
+        RunStatistics run = runScenario();
+
+        assertThat(run.computeSummary().overloads())
+                .isEqualTo(new Summary.Overloads(1, 1, Map.of("base_load", List.of(FEEDER_ID))));
+        assertThat(renderAssets(run).get(0))
+                .isEqualTo("1,f,feeder,import," + limitKw + ",2," + excessKw + ",18:00:00Z,2,2," + excessKwh
+                        + ",0,base_load," + excessKw);
+        assertThat(renderReport(run))
+                .contains(
+                        "<strong>1</strong>\n<span>nodes overloaded",
+                        "Nodes overloaded by base load: 1",
+                        "<li>&lt;script&gt;feeder",
+                        "<figcaption>Feeder &lt;script&gt;feeder")
+                .doesNotContain("Infinity", "NaN");
+    }
+
+    @Test
+    void findsADeratingThatIsShorterThanASlot() throws IOException {
+        writeScenario(directory);
+        Files.writeString(
+                directory.resolve("events.csv"),
+                "time,action,node_id,start,end,import_limit_kw,export_limit_kw\n"
+                        + String.join(
+                                ",",
+                                formatTime("17:00"),
+                                "set_limit",
+                                FEEDER_ID,
+                                formatTime("19:00"),
+                                formatTime("19:06"),
+                                "0",
+                                "12"));
+
+        assertThat(renderAssets(runScenario()).get(0))
+                .isEqualTo("1,f,feeder,import,0,2,2,19:00:00Z,0.5,0.5,0.2,0,derating,2");
+    }
+
+    @Test
+    void attributesUnservedEnergyToTheNodeWhoseLimitBinds() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 15, "20:00"));
+        replaceText("network.csv", "100,100", "7,100");
+
+        assertThat(renderAssets(runScenario()))
+                .startsWith(
+                        "1,gsp,gsp,import,7,7,0,18:00:00Z,2,0,0,5,none,5",
+                        "2,f,feeder,import,12,7,0,18:00:00Z,0,0,0,0,none,0");
+    }
+
+    @Test
+    void attributesNothingToALimitIfThePriceWasTooHigh() throws IOException {
+        assertThat(renderReport(
+                        formatOrder("17:00", "place", "ev0", 5, "18:30"),
+                        formatOrder("17:01", "place", "ev1", 10, "20:00") + "40"))
+                .contains("no limit left energy unserved");
+    }
+
+    @Test
+    void showsSellersAndScalesTheirChartToTheExportLimit() throws IOException {
+        writeScenario(
+                directory, formatOrder("17:00", "place", "ev0", 20, "20:00").replace("buy", "sell"));
+        replaceText("devices.csv", "ev,10,0", "battery,10,10");
+        replaceText("network.csv", "12,12", "90,3");
+
+        RunStatistics run = runScenario();
+
+        assertThat(run.computeSummary().sellLevels().get("silver").homes().worstOnePercentServedPercent())
+                .isEqualByComparingTo("50");
+        assertThat(renderAssets(run).get(0)).isEqualTo("1,f,feeder,export,3,3,0,18:00:00Z,2,0,0,10,none,5");
+        String html = renderReport(run);
+        assertThat(html)
+                .contains("Silver sellers (% served)", "50.00% / 50.00%", "Mean price received by sellers, silver");
+        int chartIndex = html.indexOf("&gt;, export (kW)");
+        assertThat(html.substring(chartIndex, html.indexOf("</figure>", chartIndex)))
+                .contains(">8</text>")
+                .doesNotContain("Import limit", ">10</text>");
+    }
+
+    @Test
+    void supplyCostIsAPriceWhenSalesCancelPurchases() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 5, "18:30"),
+                formatOrder("17:01", "place", "ev1", 4, "20:00")
+                        .replace("buy", "sell")
+                        .replace("T18:00", "T19:30"));
+        replaceText("devices.csv", "ev,10,0", "battery,10,10");
+        replaceText("supply.csv", "19:30:00Z,50", "19:30:00Z,10");
+
+        assertThat(runScenario().computeSummary().money().supplyCostPerMwh()).isEqualByComparingTo("50");
+    }
+
+    @Test
+    void showsSkippedRowsAndRefusedCommands() throws IOException {
+        assertThat(renderReport(
+                        formatOrder("17:00", "place", "missing", 5, "20:00"),
+                        formatOrder("17:01", "amend", "ev0", 5, "20:00")))
+                .contains(
+                        "Input rows skipped: 1", "device_id &#39;missing&#39;", "Commands refused as unknown_order: 1");
     }
 
     @Test

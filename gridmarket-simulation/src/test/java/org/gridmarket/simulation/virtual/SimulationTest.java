@@ -159,7 +159,8 @@ class SimulationTest {
                 formatOrder("17:00", "place", "ev0", 5, "18:30"), formatOrder("17:01", "place", "ev1", 5, "18:30"));
 
         NodeLoading feeder = run.getLoading().getNodes().get(1);
-        assertThat(feeder.getLimitWatts(FIRST_SUPPLIED_SLOT, Direction.IMPORT)).isEqualTo(7_000);
+        assertThat(feeder.computeLimit(FIRST_SUPPLIED_SLOT, Direction.IMPORT).meanWatts())
+                .isEqualTo(7_000);
         assertThat(feeder.getFlowWatts(FIRST_SUPPLIED_SLOT)).isBetween(3_000L, 7_000L);
         assertThat(feeder.getUnmanagedFlowWatts(FIRST_SUPPLIED_SLOT)).isEqualTo(22_000);
         assertThat(run.computeSummary().curtailment().energyWh()).isGreaterThanOrEqualTo(2_490);

@@ -1,0 +1,77 @@
+package org.gridmarket.simulation.statistics;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.gridmarket.core.network.Direction;
+
+/**
+ * Attributes each order's shortfall to the nodes that were at their limit during its window, in proportion to time. Where
+ * several on its path were, the one nearest to the device counts. See journal/reinforcement-ranking.md.
+ */
+final class UnservedEnergy {
+    private static final double HOUR_MILLIS = 3_600_000;
+
+    private record Key(NodeLoading node, Direction direction) {}
+
+    private final RunStatistics run;
+    private final Map<Key, Double> unservedWh = new HashMap<>();
+
+    UnservedEnergy(RunStatistics run) {
+        this.run = run;
+        for (FeederRecord feeder : run.feeders) {
+            List<NodeLoading> path = run.getLoading().listPath(feeder.id);
+            Map<Direction, List<Optional<NodeLoading>>> bindingNodes = new HashMap<>();
+            for (Shortfall shortfall : feeder.shortfalls) {
+                addShortfall(
+                        shortfall,
+                        bindingNodes.computeIfAbsent(
+                                shortfall.direction(), direction -> findBindingNodes(path, direction)));
+            }
+        }
+    }
+
+    long getUnservedWh(NodeLoading node, Direction direction) {
+        return Math.round(unservedWh.getOrDefault(new Key(node, direction), 0.0));
+    }
+
+    /** Returns, for each slot, the first node of {@code path} that was at its limit. */
+    private List<Optional<NodeLoading>> findBindingNodes(List<NodeLoading> path, Direction direction) {
+        return IntStream.range(0, run.getSlotCount())
+                .mapToObj(slotIndex -> path.stream()
+                        .filter(node -> node.isAtLimit(
+                                direction.getSign() * node.getFlowWatts(slotIndex),
+                                node.computeLimit(slotIndex, direction)))
+                        .findFirst())
+                .toList();
+    }
+
+    private void addShortfall(Shortfall shortfall, List<Optional<NodeLoading>> bindingNodeBySlot) {
+        SlotGrid grid = run.getGrid();
+        Map<NodeLoading, Double> blockedWhByNode = new HashMap<>();
+        double blockedWh = 0;
+        double unblockedWh = 0;
+        int endIndex = Math.min(run.getSlotCount(), grid.getSlotIndex(shortfall.endMillis() - 1) + 1);
+        for (int slotIndex = Math.max(0, grid.getSlotIndex(shortfall.startMillis()));
+                slotIndex < endIndex;
+                slotIndex++) {
+            long overlapMillis = Math.min(shortfall.endMillis(), grid.getSlotStartMillis(slotIndex + 1))
+                    - Math.max(shortfall.startMillis(), grid.getSlotStartMillis(slotIndex));
+            double energyWh = shortfall.watts() * (overlapMillis / HOUR_MILLIS);
+            Optional<NodeLoading> bindingNode = bindingNodeBySlot.get(slotIndex);
+            if (bindingNode.isPresent()) {
+                blockedWhByNode.merge(bindingNode.get(), energyWh, Double::sum);
+                blockedWh += energyWh;
+            } else {
+                unblockedWh += energyWh;
+            }
+        }
+        // What the order could have taken while no limit bound was lost to its limit price or to supply.
+        double missedWh = Math.max(0, shortfall.requestedWh() - Math.max((double) shortfall.servedWh(), unblockedWh));
+        double share = Math.min(1, missedWh / blockedWh);
+        blockedWhByNode.forEach((node, energyWh) ->
+                unservedWh.merge(new Key(node, shortfall.direction()), share * energyWh, Double::sum));
+    }
+}
