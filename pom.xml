@@ -23,6 +23,7 @@
     <module>gridmarket-client</module>
     <module>gridmarket-shard</module>
     <module>gridmarket-control</module>
+    <module>gridmarket-gateway</module>
     <module>gridmarket-server</module>
     <module>gridmarket-simulation</module>
     <module>gridmarket-faultcheck</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>org.gridmarket</groupId>
         <artifactId>gridmarket-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -23,13 +23,8 @@
       <artifactId>gridmarket-control</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <version>1.18.0</version>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>com.networknt</groupId>

@@ -71,6 +71,7 @@ class ArchitectureTest {
                 "client",
                 "shard",
                 "control",
+                "gateway",
                 "server",
                 "simulation",
                 "faultcheck",
@@ -92,8 +93,11 @@ class ArchitectureTest {
                 .mayOnlyAccessLayers("core", "protocol", "scenario", "replication")
                 .whereLayer("control")
                 .mayOnlyAccessLayers("core", "protocol", "client", "replication", "shard")
+                .whereLayer("gateway")
+                .mayOnlyAccessLayers("core", "protocol", "scenario", "client")
                 .whereLayer("server")
-                .mayOnlyAccessLayers("core", "protocol", "scenario", "client", "replication", "shard", "control")
+                .mayOnlyAccessLayers(
+                        "core", "protocol", "scenario", "client", "replication", "shard", "control", "gateway")
                 .whereLayer("simulation")
                 .mayOnlyAccessLayers("core", "protocol", "scenario", "client")
                 .check(ALL_CLASSES);

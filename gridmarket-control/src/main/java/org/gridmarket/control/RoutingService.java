@@ -6,10 +6,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.v1.GetCallerRequest;
+import org.gridmarket.protocol.v1.GetCallerResponse;
 import org.gridmarket.protocol.v1.GetClockRequest;
 import org.gridmarket.protocol.v1.GetClockResponse;
 import org.gridmarket.protocol.v1.GetRoutingTableRequest;
@@ -56,6 +59,17 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
         observer.onNext(GetClockResponse.newBuilder()
                 .setMarketMillis(millis.getAsLong())
                 .setSpeed(control.getView().getClock().speed())
+                .build());
+        observer.onCompleted();
+    }
+
+    @Override
+    public void getCaller(GetCallerRequest request, StreamObserver<GetCallerResponse> observer) {
+        Caller caller = Caller.getCurrent();
+        observer.onNext(GetCallerResponse.newBuilder()
+                .setName(caller.name())
+                .setRole(caller.role().name())
+                .addAllDeviceIdPrefixes(caller.deviceIdPrefixes())
                 .build());
         observer.onCompleted();
     }

@@ -1,33 +1,28 @@
 package org.gridmarket.cli.demo;
 
 import com.google.common.net.InetAddresses;
-import com.google.protobuf.ByteString;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.gateway.api.HttpApi;
+import org.gridmarket.gateway.dashboard.Dashboard;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.gateway.http.HttpLimits;
+import org.gridmarket.gateway.http.HttpServer;
+import org.gridmarket.gateway.http.RemoteAuthenticator;
+import org.gridmarket.gateway.http.Response;
+import org.gridmarket.gateway.http.Router;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Role;
-import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.server.http.Gateway;
-import org.gridmarket.server.http.HttpLimits;
-import org.gridmarket.server.http.HttpServer;
-import org.gridmarket.server.http.Response;
-import org.gridmarket.server.http.Router;
-import org.gridmarket.server.http.api.HttpApi;
-import org.gridmarket.server.http.dashboard.Dashboard;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LoopbackPorts;
@@ -40,19 +35,16 @@ import org.gridmarket.simulation.fleet.LiveFleet;
 public final class DemoServer implements AutoCloseable {
     private final ClusterFile clusterFile;
     private final NodeFailure nodeFailure;
-    private final EventLoopGroup eventLoop;
+    private final int port;
     private final HttpServer server;
 
-    /** Starts to serve the operator's token on the loopback port after the cluster's, or another if that is in use. */
+    /** Starts to serve on the loopback port after the cluster's, or another if that is in use. */
     public DemoServer(LocalCluster cluster, GridClient client, LiveFleet fleet, Duration nodeOutage)
             throws IOException {
         clusterFile = cluster.getClusterFile();
         nodeFailure = new NodeFailure(cluster, nodeOutage);
-        Map<ByteString, Caller> callersBySecretHash = Map.of(
-                Tokens.hashSecret(clusterFile.operatorToken()),
-                new Caller(Tokens.INITIAL_TOKEN_NAME, Role.OPERATOR, List.of()));
         Router router = new Router();
-        Gateway gateway = new Gateway(router, client, () -> callersBySecretHash);
+        Gateway gateway = new Gateway(router, client);
         HttpApi.addGatewayRoutes(gateway);
         Dashboard.addRoutes(router, /* demo= */ true);
         addTrigger(gateway, "wind-drop", () -> {
@@ -64,26 +56,20 @@ public final class DemoServer implements AutoCloseable {
             return "All devices order what they can store in the next two hours, at any price.";
         });
         addTrigger(gateway, "node-failure", nodeFailure::startFailure);
-        eventLoop = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("demo-http", true), NioIoHandler.newFactory());
-        server = HttpServer.start(
-                eventLoop,
-                new InetSocketAddress(InetAddresses.forString(LoopbackPorts.HOST), selectPort(clusterFile)),
-                null,
-                router,
-                HttpLimits.DEFAULTS);
+        server =
+                new HttpServer(router, new RemoteAuthenticator(client), HttpLimits.DEFAULTS, new SimpleMeterRegistry());
+        port = server.start(
+                new InetSocketAddress(InetAddresses.forString(LoopbackPorts.HOST), selectPort(clusterFile)), null);
     }
 
     public String getSignInUrl() {
-        return Dashboard.formatSignInUrl(
-                "http://" + LoopbackPorts.HOST + ":" + server.getAddress().getPort(), clusterFile.operatorToken());
+        return Dashboard.formatSignInUrl("http://" + LoopbackPorts.HOST + ":" + port, clusterFile.operatorToken());
     }
 
     @Override
     public void close() {
         server.close();
         nodeFailure.close();
-        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private static int selectPort(ClusterFile cluster) {
@@ -94,7 +80,10 @@ public final class DemoServer implements AutoCloseable {
 
     private static void addTrigger(Gateway gateway, String name, Supplier<String> trigger) {
         gateway.add(HttpMethod.POST, "/demo/" + name, (request, client) -> {
-            gateway.authenticate(request);
+            Caller caller = request.requireCaller();
+            if (caller.role() != Role.OPERATOR) {
+                throw HttpException.permissionDenied("token '" + caller.name() + "' is not an operator token");
+            }
             return CompletableFuture.completedFuture(Response.json(Map.of("message", trigger.get())));
         });
     }

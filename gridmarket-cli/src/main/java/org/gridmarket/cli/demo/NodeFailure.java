@@ -1,12 +1,12 @@
 package org.gridmarket.cli.demo;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.ClusterFile;
-import org.gridmarket.server.http.HttpException;
+import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +31,7 @@ final class NodeFailure implements AutoCloseable {
     /** Starts a failure and describes it. It refuses while the last node recovers, since two are a majority. */
     synchronized String startFailure() {
         if (failureThread != null && failureThread.isAlive()) {
-            throw new HttpException(
-                    HttpResponseStatus.CONFLICT, "conflict", "The last failed node has not recovered yet.");
+            throw new HttpException(HttpStatus.CONFLICT_409, "conflict", "The last failed node has not recovered yet.");
         }
         String nodeId = nodes.get(failureCount++ % nodes.size()).id();
         failureThread = new Thread(() -> killAndRestart(nodeId), "node-failure");

@@ -25,7 +25,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.server.http.Json;
+import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the HTTP API. It uses the first node that accepts a connection. */

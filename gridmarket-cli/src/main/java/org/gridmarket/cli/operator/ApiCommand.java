@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.client.ClusterFile;
-import org.gridmarket.server.http.Json;
+import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

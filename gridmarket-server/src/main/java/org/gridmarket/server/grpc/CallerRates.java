@@ -16,7 +16,7 @@ import org.gridmarket.protocol.access.Role;
  * so that no limit delays a derating or a revocation. It is thread-safe.
  */
 public final class CallerRates implements ServerInterceptor {
-    /** Above the HTTP limit of one address, because the gateway forwards with the caller's token. */
+    /** Above the HTTP limit, because the gateway forwards with the caller's token. */
     private static final int MAX_REQUESTS_PER_SECOND = 50_000;
     /** Above the design's largest herd for the whole cluster. */
     private static final int MAX_COMMANDS_PER_SECOND = 500_000;
@@ -44,9 +44,14 @@ public final class CallerRates implements ServerInterceptor {
         if (tryAcquire(requests, caller, 1)) {
             return next.startCall(call, headers);
         }
+        return refuseCall(call, caller, "exceeds " + maxRequestsPerSecond + " requests per second");
+    }
+
+    /** Closes {@code call} with {@code RESOURCE_EXHAUSTED} and a retry-after. */
+    static <I, O> ServerCall.Listener<I> refuseCall(ServerCall<I, O> call, Caller caller, String reason) {
         Metadata trailers = new Metadata();
         trailers.put(Trailers.RETRY_AFTER_MILLIS, Integer.toString(RateLimiter.WINDOW_MILLIS));
-        String description = "token '" + caller.name() + "' exceeds " + maxRequestsPerSecond + " requests per second";
+        String description = "token '" + caller.name() + "' " + reason;
         call.close(Status.RESOURCE_EXHAUSTED.withDescription(description), trailers);
         return new ServerCall.Listener<>() {};
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;

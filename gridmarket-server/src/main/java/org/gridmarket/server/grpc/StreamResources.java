@@ -1,6 +1,7 @@
 package org.gridmarket.server.grpc;
 
 import java.util.concurrent.Executor;
+import org.gridmarket.protocol.access.CallerCounter;
 
 /**
  * What the trading streams of a node share.

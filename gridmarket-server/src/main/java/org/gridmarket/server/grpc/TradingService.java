@@ -12,6 +12,7 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;

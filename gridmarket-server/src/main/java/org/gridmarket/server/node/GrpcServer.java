@@ -5,12 +5,13 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.access.ConnectionLimiter;
 import org.gridmarket.server.grpc.CallerRates;
+import org.gridmarket.server.grpc.GrpcConnections;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class GrpcServer implements AutoCloseable {
     /** A peer's HTTP gateway sends the calls of all its clients over one connection. */
     private static final int MAX_CALLS_PER_CONNECTION = 10_000;
+
+    /** Leaves half of a shared connection to the other tokens. */
+    private static final int MAX_CALLS_PER_TOKEN = MAX_CALLS_PER_CONNECTION / 2;
 
     /** A fixed window, because an adaptive one answers each command batch with a ping. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
@@ -37,10 +41,12 @@ final class GrpcServer implements AutoCloseable {
             CallerRates rates,
             List<ServerServiceDefinition> services)
             throws IOException {
+        GrpcConnections connections =
+                new GrpcConnections(ConnectionLimiter.DEFAULT_MAX_CONNECTIONS_PER_TOKEN, MAX_CALLS_PER_TOKEN);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
-                .channelType(NioServerSocketChannel.class)
+                .channelFactory(connections::createServerChannel)
                 .directExecutor()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(ShardServices.MAX_MESSAGE_BYTES)
@@ -50,6 +56,7 @@ final class GrpcServer implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 // The last interceptor runs first.
                 .intercept(rates)
+                .intercept(connections)
                 .intercept(authentication)
                 .addServices(services);
         if (tls != null) {

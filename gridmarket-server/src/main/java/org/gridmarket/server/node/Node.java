@@ -15,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.client.ClientOptions;
@@ -27,7 +29,17 @@ import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.RoutingService;
 import org.gridmarket.control.rebalancing.MoveSupervisor;
 import org.gridmarket.control.rebalancing.RebalancingService;
+import org.gridmarket.gateway.api.GatewayWarmUp;
+import org.gridmarket.gateway.api.HttpApi;
+import org.gridmarket.gateway.dashboard.Dashboard;
+import org.gridmarket.gateway.http.Authenticator;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpLimits;
+import org.gridmarket.gateway.http.HttpServer;
+import org.gridmarket.gateway.http.Router;
+import org.gridmarket.gateway.openadr.OpenAdrApi;
 import org.gridmarket.protocol.access.TokenInterceptor;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.ReplicationOptions;
@@ -35,23 +47,16 @@ import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.ShardServices;
-import org.gridmarket.server.http.Gateway;
-import org.gridmarket.server.http.HttpLimits;
-import org.gridmarket.server.http.HttpServer;
-import org.gridmarket.server.http.Router;
-import org.gridmarket.server.http.api.GatewayWarmUp;
-import org.gridmarket.server.http.api.HttpApi;
-import org.gridmarket.server.http.dashboard.Dashboard;
-import org.gridmarket.server.http.openadr.OpenAdrApi;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
+import org.gridmarket.server.monitoring.NodeMetrics;
 import org.gridmarket.server.security.NodeTls;
 import org.gridmarket.shard.ShardHost;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a node's components in order of dependency, and closes them in reverse. All sockets share one event loop group. */
+/** Starts a node's components in order of dependency, and closes them in reverse. Peers and gRPC share one event loop group. */
 public final class Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
@@ -159,16 +164,18 @@ public final class Node {
 
     private void startHttpServer(ControlCache cache, GridClient client, ShardHost shards) throws IOException {
         Router router = new Router();
-        Gateway gateway = new Gateway(router, client, () -> cache.getView().getCallersBySecretHash());
-        HttpApi.addRoutes(router, gateway, shards);
-        OpenAdrApi.addRoutes(router, gateway, MemberAddresses.formatHttpUrl(member, tls != null));
+        Gateway gateway = new Gateway(router, client);
+        // The node's own copy of the tokens answers even when no shard has a leader.
+        Authenticator authenticator = secret -> CompletableFuture.completedFuture(
+                Optional.ofNullable(cache.getView().getCallersBySecretHash().get(Tokens.hashSecret(secret))));
+        NodeMetrics metrics = new NodeMetrics(shards);
+        HttpApi.addRoutes(router, gateway, metrics);
+        OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);
-        addComponent(HttpServer.start(
-                eventLoops,
-                new InetSocketAddress(bindAddress, member.getHttpPort()),
-                tls == null ? null : tls.createHttpContext(),
-                router,
-                HttpLimits.DEFAULTS));
+        addComponent(new HttpServer(router, authenticator, HttpLimits.DEFAULTS, metrics.getTrafficRegistry()))
+                .start(
+                        new InetSocketAddress(bindAddress, member.getHttpPort()),
+                        tls == null ? null : tls.createHttpContext());
     }
 
     private <T extends AutoCloseable> T addComponent(T component) {

@@ -10,7 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.stream.Stream;
-import org.gridmarket.server.http.Json;
+import org.gridmarket.gateway.http.Json;
 
 /** Calls one node with one token, and checks each exchange against the description. Bodies use ' for ". */
 record ApiCaller(String nodeUrl, String token, ApiDescription description) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.Maps;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import org.gridmarket.server.http.Json;
+import java.util.stream.Collectors;
+import org.gridmarket.gateway.http.Json;
 
 /** Checks exchanges against an OpenAPI description. A field that the description omits is an error. */
 final class ApiDescription {
@@ -31,6 +34,17 @@ final class ApiDescription {
                         operationsByRoute.put(method.toUpperCase(Locale.ROOT) + " " + template, operation);
                     }
                 }));
+    }
+
+    Map<String, Set<String>> listQueryNamesByRoute() {
+        return Maps.transformValues(
+                operationsByRoute,
+                operation -> operation
+                        .path("parameters")
+                        .valueStream()
+                        .filter(parameter -> parameter.path("in").asText().equals("query"))
+                        .map(parameter -> parameter.get("name").asText())
+                        .collect(Collectors.toSet()));
     }
 
     void checkExchange(

@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
@@ -31,10 +33,11 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.Explanation;
+import org.gridmarket.gateway.api.HttpApi;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.Json;
+import org.gridmarket.gateway.http.Router;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.server.http.Gateway;
-import org.gridmarket.server.http.Json;
-import org.gridmarket.server.http.Router;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -422,9 +425,23 @@ class HttpApiTest {
     @Test
     void descriptionListsExactlyTheRoutes() {
         Router router = new Router();
-        HttpApi.addRoutes(router, new Gateway(router, null, Map::of), null);
-        assertThat(api.description().operationsByRoute.keySet())
-                .containsExactlyInAnyOrderElementsOf(router.listRoutes());
+        HttpApi.addRoutes(router, new Gateway(router, null), null);
+        Map<String, Set<String>> queryNamesByRoute = router.listRoutes().stream()
+                .collect(Collectors.toMap(
+                        route -> route.method() + " " + route.path().getDeclaration(),
+                        route -> Set.copyOf(route.queryNames())));
+        assertThat(api.description().listQueryNamesByRoute()).containsExactlyInAnyOrderEntriesOf(queryNamesByRoute);
+    }
+
+    @Test
+    void rejectsUnknownQueryParameterBeforeExecuting() {
+        String device = enrolDevice("mistyped", "north-1");
+        assertThat(api.call(400, "GET", "/v1/homes/mistyped/statement?form=" + START, "")
+                        .get("field")
+                        .asText())
+                .isEqualTo("form");
+        api.call(400, "POST", device + "/commands?feeder=north-1", formatPlace(1, "buy"));
+        assertThat(api.get(device).get("nextSequence").asInt()).isEqualTo(1);
     }
 
     @ParameterizedTest

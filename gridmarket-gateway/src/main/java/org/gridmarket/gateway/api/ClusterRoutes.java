@@ -1,0 +1,121 @@
+package org.gridmarket.gateway.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.http.HttpMethod;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.gateway.http.CachedQuery;
+import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.gateway.http.Response;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.ListTokensRequest;
+import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.TokenScope;
+
+/** Calls the control service: cluster status, new feeders, parameters and tokens. */
+final class ClusterRoutes {
+    private ClusterRoutes() {}
+
+    private record TokenJson(String name, Role role, List<String> deviceIdPrefixes) {
+        static TokenJson of(Caller caller) {
+            return new TokenJson(caller.name(), caller.role(), caller.deviceIdPrefixes());
+        }
+    }
+
+    static void addTo(Gateway gateway) {
+        CachedQuery<Response> status = new CachedQuery<>(MarketCache.MAX_AGE);
+        gateway.addClusterWideQuery("/v1/cluster", (request, client) -> status.getOrRun(() -> getStatus(client)));
+        gateway.add(
+                HttpMethod.GET,
+                "/v1/caller",
+                (request, client) ->
+                        CompletableFuture.completedFuture(Response.json(TokenJson.of(request.requireCaller()))));
+        gateway.add(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
+        gateway.add(HttpMethod.GET, "/v1/parameters", ClusterRoutes::getParameters);
+        gateway.add(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
+        gateway.add(HttpMethod.GET, "/v1/tokens", ClusterRoutes::listTokens);
+        gateway.add(HttpMethod.POST, "/v1/tokens", ClusterRoutes::createToken);
+        gateway.add(HttpMethod.DELETE, "/v1/tokens/{name}", ClusterRoutes::revokeToken);
+    }
+
+    private static CompletableFuture<Response> getStatus(GridClient client) {
+        return client.callAnyNode(ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance())
+                .thenApply(status -> Response.json(ClusterJson.of(status)));
+    }
+
+    private static CompletableFuture<Response> addFeeder(Request request, GridClient client) {
+        Field body =
+                request.parseJsonBody().asObject("marketId", "parentId", "importLimitKw", "exportLimitKw", "baseLoad");
+        AddFeederRequest.Builder feeder = AddFeederRequest.newBuilder()
+                .setId(body.get("marketId").asId())
+                .setParentId(body.get("parentId").asId())
+                .setImportLimitWatts(RequestBodies.readNodeWatts(body.get("importLimitKw")))
+                .setExportLimitWatts(RequestBodies.readNodeWatts(body.get("exportLimitKw")));
+        if (body.get("baseLoad").isPresent()) {
+            RequestBodies.readLoads(body.get("baseLoad"))
+                    .forEach(load -> feeder.putBaseLoadWatts(load.startMillis(), load.watts()));
+        }
+        return client.callAnyNode(ControlGrpc.getAddFeederMethod(), feeder.build())
+                .thenApply(change -> Response.EMPTY_OBJECT);
+    }
+
+    private static CompletableFuture<Response> getParameters(Request request, GridClient client) {
+        return client.callAnyNode(ControlGrpc.getGetParametersMethod(), GetParametersRequest.getDefaultInstance())
+                .thenApply(ClusterRoutes::respondWithParameters);
+    }
+
+    private static CompletableFuture<Response> setParameters(Request request, GridClient client) {
+        Field body = request.parseJsonBody();
+        Parameters.Builder overrides = Parameters.newBuilder();
+        body.listMemberNames()
+                .forEach(key -> overrides.putValues(key, body.get(key).asLong(Integer.MIN_VALUE, Integer.MAX_VALUE)));
+        return client.callAnyNode(ControlGrpc.getSetParametersMethod(), overrides.build())
+                .thenApply(ClusterRoutes::respondWithParameters);
+    }
+
+    private static Response respondWithParameters(Parameters parameters) {
+        return Response.json(new TreeMap<>(parameters.getValuesMap()));
+    }
+
+    private static CompletableFuture<Response> listTokens(Request request, GridClient client) {
+        return client.callAnyNode(ControlGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance())
+                .thenApply(list -> Response.json(Map.of(
+                        "tokens",
+                        list.getTokensList().stream()
+                                .map(Tokens::toCaller)
+                                .map(TokenJson::of)
+                                .toList())));
+    }
+
+    private static CompletableFuture<Response> createToken(Request request, GridClient client) {
+        Field body = request.parseJsonBody().asObject("name", "role", "deviceIdPrefixes");
+        Field prefixes = body.get("deviceIdPrefixes");
+        TokenScope scope = TokenScope.newBuilder()
+                .setName(body.get("name").asId())
+                .setRole(TokenScope.Role.valueOf(
+                        body.get("role").asEnum(Role.class).name()))
+                .addAllDeviceIdPrefixes(prefixes.isPresent() ? prefixes.asList(Field::asText) : List.of())
+                .build();
+        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .thenApply(token -> Response.json(Map.of("token", token.getSecret())));
+    }
+
+    private static CompletableFuture<Response> revokeToken(Request request, GridClient client) {
+        RevokeTokenRequest revocation = RevokeTokenRequest.newBuilder()
+                .setName(request.getPathId("name"))
+                .build();
+        return client.callAnyNode(ControlGrpc.getRevokeTokenMethod(), revocation)
+                .thenApply(change -> Response.EMPTY_OBJECT);
+    }
+}

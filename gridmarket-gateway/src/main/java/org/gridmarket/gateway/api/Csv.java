@@ -1,0 +1,30 @@
+package org.gridmarket.gateway.api;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.scenario.csv.CsvOutput;
+
+/** Formats CSV responses with the quoting and formula escaping of the result files. */
+final class Csv {
+    static final String CONTENT_TYPE = "text/csv; charset=utf-8";
+
+    private Csv() {}
+
+    static boolean isRequested(Request request) {
+        return request.accepts("text/csv");
+    }
+
+    /** Formats ids, instants and decimals as one line. */
+    static String formatRow(Object... values) {
+        return Arrays.stream(values).map(Csv::formatField).collect(Collectors.joining(",", "", "\n"));
+    }
+
+    private static String formatField(Object value) {
+        return value instanceof BigDecimal number
+                ? number.toPlainString()
+                : new String(CsvOutput.encodeText(value.toString()), StandardCharsets.UTF_8);
+    }
+}

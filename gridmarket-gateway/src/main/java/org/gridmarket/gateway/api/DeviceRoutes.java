@@ -1,0 +1,112 @@
+package org.gridmarket.gateway.api;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.http.HttpMethod;
+import org.gridmarket.client.EventPage;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Queries;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.gateway.http.Response;
+
+/** Reads devices, their orders and events, and homes. */
+final class DeviceRoutes {
+    private static final int MAX_PAGE_SIZE = 1000;
+
+    private DeviceRoutes() {}
+
+    private record EventPageJson(List<EventJson> events, long lastSequence) {
+        static EventPageJson of(EventPage page) {
+            return new EventPageJson(page.events().stream().map(EventJson::of).toList(), page.lastSequence());
+        }
+    }
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}", DeviceRoutes::getDevice);
+        gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}/events{?after,limit}", DeviceRoutes::listEvents);
+        gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}/orders/{orderId}/explanation", DeviceRoutes::explainOrder);
+        gateway.add(HttpMethod.GET, "/v1/homes/{homeId}/devices", DeviceRoutes::listHomeDevices);
+        gateway.add(HttpMethod.GET, "/v1/homes/{homeId}/statement{?from,to}", DeviceRoutes::getStatement);
+    }
+
+    private static CompletableFuture<Response> getDevice(Request request, GridClient client) {
+        return client.getQueries()
+                .getDevice(request.getPathId("deviceId"))
+                .thenApply(device -> Response.json(DeviceJson.Detail.of(device)));
+    }
+
+    private static CompletableFuture<Response> listEvents(Request request, GridClient client) {
+        String deviceId = request.getPathId("deviceId");
+        long afterSequence =
+                request.getQueryParameter("after").asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED);
+        if (request.accepts(Response.EVENT_STREAM_TYPE)) {
+            // A reconnecting browser repeats the URL, so the header takes precedence.
+            long lastEventId = request.getHeader("Last-Event-ID").asLongOrElse(0, Long.MAX_VALUE, afterSequence);
+            return EventStream.open(client.getQueries(), deviceId, lastEventId);
+        }
+        int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
+        return client.getQueries()
+                .listDeviceEvents(deviceId, afterSequence, limit)
+                .thenApply(page -> Response.json(EventPageJson.of(page)));
+    }
+
+    private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {
+        return client.getQueries()
+                .explainOrder(request.getPathId("deviceId"), request.getPathId("orderId"))
+                .thenApply(explanation -> Response.json(ExplanationJson.of(explanation)));
+    }
+
+    private static CompletableFuture<Response> listHomeDevices(Request request, GridClient client) {
+        return getHomeDevices(client.getQueries(), request.getPathId("homeId"))
+                .thenApply(devices -> Response.json(Map.of(
+                        "devices", devices.stream().map(DeviceJson.Detail::of).toList())));
+    }
+
+    private static CompletableFuture<Response> getStatement(Request request, GridClient client) {
+        String homeId = request.getPathId("homeId");
+        Statement statement = new Statement(homeId, Period.read(request));
+        Queries queries = client.getQueries();
+        return getHomeDevices(queries, homeId)
+                .thenCompose(devices -> {
+                    CompletableFuture<Void> added = CompletableFuture.allOf();
+                    for (DeviceDetail detail : devices) {
+                        added = added.thenCompose(previous ->
+                                addHistory(statement, queries, detail.device().id(), EventPage.OLDEST_RETAINED));
+                    }
+                    return added;
+                })
+                .thenApply(added -> Csv.isRequested(request)
+                        ? Response.bytes(Csv.CONTENT_TYPE, statement.formatCsv().getBytes(StandardCharsets.UTF_8))
+                        : Response.json(statement.summarize()));
+    }
+
+    private static CompletableFuture<Void> addHistory(
+            Statement statement, Queries queries, String deviceId, long afterSequence) {
+        return queries.listDeviceEvents(deviceId, afterSequence, MAX_PAGE_SIZE).thenCompose(page -> {
+            if (page.expiredBeforeMillis() > 0) {
+                statement.checkRetention(deviceId, page.expiredBeforeMillis());
+            }
+            page.events().forEach(event -> statement.addEvent(EventJson.of(event)));
+            long readSequence = page.events().isEmpty()
+                    ? page.lastSequence()
+                    : page.events().get(page.events().size() - 1).getSequence();
+            return readSequence < page.lastSequence()
+                    ? addHistory(statement, queries, deviceId, readSequence)
+                    : CompletableFuture.allOf();
+        });
+    }
+
+    private static CompletableFuture<List<DeviceDetail>> getHomeDevices(Queries queries, String homeId) {
+        return queries.listHomeDevices(homeId).thenApply(devices -> {
+            if (devices.isEmpty()) {
+                throw HttpException.notFound("home '" + homeId + "' is unknown");
+            }
+            return devices;
+        });
+    }
+}

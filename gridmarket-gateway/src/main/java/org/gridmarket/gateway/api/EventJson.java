@@ -1,0 +1,68 @@
+package org.gridmarket.gateway.api;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** A device event. A decision is the event that its command caused. */
+record EventJson(
+        long sequence,
+        EventType type,
+        Instant time,
+        String deviceId,
+        String feederId,
+        String orderId,
+        @Nullable Long commandSequence,
+        OrderStatus status,
+        @Nullable RefusalReason reason,
+        BigDecimal filledKwh,
+        BigDecimal queuedKwh,
+        BigDecimal pendingReleaseKwh,
+        long quoteVersion,
+        int quoteAgeMillis,
+        List<Change> changes) {
+
+    static EventJson of(DeviceEvent event) {
+        Command command = event.getCommand();
+        return new EventJson(
+                event.getSequence(),
+                event.getType(),
+                Instant.ofEpochMilli(event.getTimeMillis()),
+                event.getDeviceId(),
+                event.getFeederId(),
+                event.getOrderId(),
+                command == null ? null : command.sequence(),
+                event.getStatus(),
+                event.getRefusalReason(),
+                Units.toKilo(event.getFilledWh()),
+                Units.toKilo(event.getQueuedWh()),
+                Units.toKilo(event.getPendingReleaseWh()),
+                event.getQuoteVersion(),
+                event.getQuoteAgeMillis(),
+                IntStream.range(0, event.getChangeCount())
+                        .mapToObj(index -> Change.of(event, index))
+                        .toList());
+    }
+
+    record Change(
+            FillKind kind, Instant start, Instant end, BigDecimal powerKw, BigDecimal energyKwh, BigDecimal amountGbp) {
+        static Change of(DeviceEvent event, int index) {
+            return new Change(
+                    event.getChangeKind(index),
+                    Instant.ofEpochMilli(event.getChangeStartMillis(index)),
+                    Instant.ofEpochMilli(event.getChangeEndMillis(index)),
+                    Units.toKilo(event.getChangePowerWatts(index)),
+                    Units.toKilo(event.getChangeEnergyWh(index)),
+                    Units.toPounds(event.getChangeAmount(index)));
+        }
+    }
+}

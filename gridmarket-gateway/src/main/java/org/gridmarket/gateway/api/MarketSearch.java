@@ -1,0 +1,153 @@
+package org.gridmarket.gateway.api;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters, sorts and pages the markets of all shards. The markets of a shard that did not answer follow the others,
+ * with only what the routing table knows of them.
+ */
+final class MarketSearch {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_PAGE_SIZE = 10_000;
+
+    private enum SortKey {
+        ID,
+        LOADING,
+        QUEUE,
+        PRICE
+    }
+
+    private enum State {
+        PENDING,
+        CUT_OFF,
+        ROOT
+    }
+
+    record UnavailableMarket(String marketId, @Nullable String parentId, NodeKind kind) {}
+
+    record Page(
+            int matchCount,
+            List<MarketJson> markets,
+            List<Integer> unavailableShardIds,
+            int unavailableMatchCount,
+            List<UnavailableMarket> unavailableMarkets) {}
+
+    private final String lowerCaseText;
+    private final @Nullable String parentId;
+    private final @Nullable String pathEndId;
+    private final @Nullable NodeKind kind;
+    private final @Nullable State state;
+    private final Comparator<MarketOverview> order;
+    private final long offset;
+    private final long limit;
+
+    MarketSearch(Request request) {
+        lowerCaseText = request.getQueryParameter("search")
+                .asOptional()
+                .map(Field::asText)
+                .orElse("")
+                .toLowerCase(Locale.ROOT);
+        parentId = readId(request.getQueryParameter("parentId"));
+        pathEndId = readId(request.getQueryParameter("pathTo"));
+        kind = readEnum(request.getQueryParameter("kind"), NodeKind.class);
+        state = readEnum(request.getQueryParameter("state"), State.class);
+        order = readOrder(request.getQueryParameter("sort"));
+        offset = request.getQueryParameter("offset").asLongOrElse(0, Integer.MAX_VALUE, 0);
+        limit = request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
+    }
+
+    Page createPage(MarketCache.Listing listing) {
+        RoutingTable table = listing.table();
+        Set<String> pathIds = listPathIds(table);
+        Set<Integer> unavailableShardIds = new TreeSet<>(table.shards().keySet());
+        unavailableShardIds.removeAll(listing.marketsByShardId().keySet());
+        // A market that has just moved may be in the cached lists of two shards.
+        Set<String> matchedIds = new HashSet<>();
+        List<MarketOverview> matches = listing.marketsByShardId().values().stream()
+                .flatMap(List::stream)
+                .filter(market -> matchesState(market)
+                        && matchesNode(
+                                market.node().id(),
+                                market.node().parentId(),
+                                market.node().kind(),
+                                pathIds))
+                .filter(market -> matchedIds.add(market.node().id()))
+                .sorted(order)
+                .toList();
+        List<UnavailableMarket> unavailableMatches = table.markets().values().stream()
+                .filter(market -> unavailableShardIds.contains(market.shardId())
+                        && matchesNode(market.id(), market.parentId(), market.kind(), pathIds))
+                .map(market -> new UnavailableMarket(market.id(), market.parentId(), market.kind()))
+                .sorted(Comparator.comparing(UnavailableMarket::marketId, IdOrder::compareIds))
+                .toList();
+        List<MarketJson> markets =
+                matches.stream().skip(offset).limit(limit).map(MarketJson::of).toList();
+        List<UnavailableMarket> unavailableMarkets = unavailableMatches.stream()
+                .skip(Math.max(0, offset - matches.size()))
+                .limit(limit - markets.size())
+                .toList();
+        return new Page(
+                matches.size(),
+                markets,
+                List.copyOf(unavailableShardIds),
+                unavailableMatches.size(),
+                unavailableMarkets);
+    }
+
+    private Set<String> listPathIds(RoutingTable table) {
+        Set<String> pathIds = new HashSet<>();
+        for (RoutingTable.Market market = table.markets().get(pathEndId);
+                market != null;
+                market = table.markets().get(market.parentId())) {
+            pathIds.add(market.id());
+        }
+        return pathIds;
+    }
+
+    private boolean matchesNode(String id, @Nullable String nodeParentId, NodeKind nodeKind, Set<String> pathIds) {
+        return (parentId == null || parentId.equals(nodeParentId))
+                && (pathEndId == null || pathIds.contains(id))
+                && (kind == null || kind == nodeKind)
+                && (state != State.ROOT || nodeParentId == null)
+                && id.toLowerCase(Locale.ROOT).contains(lowerCaseText);
+    }
+
+    private boolean matchesState(MarketOverview market) {
+        return (state != State.PENDING || market.changeStatus().isPending())
+                && (state != State.CUT_OFF || market.cutOff());
+    }
+
+    private static @Nullable String readId(Field field) {
+        return field.isPresent() ? field.asId() : null;
+    }
+
+    private static Comparator<MarketOverview> readOrder(Field sort) {
+        ToLongFunction<MarketOverview> figure =
+                switch (Objects.requireNonNullElse(readEnum(sort, SortKey.class), SortKey.ID)) {
+                    case ID -> market -> 0;
+                    case LOADING -> MarketOverview::peakLoadingPermille;
+                    case QUEUE -> MarketOverview::queuedOrderCount;
+                    case PRICE -> MarketOverview::price;
+                };
+        return Comparator.comparingLong(figure)
+                .reversed()
+                .thenComparing(market -> market.node().id(), IdOrder::compareIds);
+    }
+
+    private static <E extends Enum<E>> @Nullable E readEnum(Field field, Class<E> type) {
+        return field.isPresent() ? field.asEnum(type) : null;
+    }
+}

@@ -1,0 +1,141 @@
+package org.gridmarket.gateway.api;
+
+import java.math.RoundingMode;
+import java.util.List;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.gateway.http.Field;
+
+/** Converts request bodies, in kW, kWh and pounds per MWh, to core types. */
+final class RequestBodies {
+    private RequestBodies() {}
+
+    /**
+     * Reads a command. A cancel ignores order terms.
+     *
+     * @param amendmentSide the side of an amendment that names none
+     */
+    static Command readCommand(String deviceId, Field body, Side amendmentSide) {
+        body.asObject(
+                "sequence",
+                "action",
+                "orderId",
+                "side",
+                "energyKwh",
+                "earliestStart",
+                "deadline",
+                "maxPowerKw",
+                "serviceLevel",
+                "limitPricePerMwh",
+                "quoteVersion");
+        long sequence = body.get("sequence").asLong(1, Long.MAX_VALUE);
+        Action action = body.get("action").asEnum(Action.class);
+        String orderId = body.get("orderId").asId();
+        if (action == Action.CANCEL) {
+            return new Command(deviceId, sequence, action, orderId, null, Command.NO_QUOTE);
+        }
+        Field sideField = body.get("side");
+        Side side = action == Action.AMEND && !sideField.isPresent() ? amendmentSide : sideField.asEnum(Side.class);
+        long quoteVersion = body.get("quoteVersion").asLongOrElse(1, Long.MAX_VALUE, Command.NO_QUOTE);
+        return new Command(deviceId, sequence, action, orderId, readTerms(body, side), quoteVersion);
+    }
+
+    /** Reads a limit change. An absent start or end leaves that side of the interval open. */
+    static Operation.SetLimit readLimit(String marketId, Field body) {
+        body.asObject("start", "end", "importLimitKw", "exportLimitKw");
+        long startMillis = body.get("start").asTimeMillisOrElse(0);
+        long endMillis = body.get("end").asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
+        long importWatts = readNodeWatts(body.get("importLimitKw"));
+        long exportWatts = readNodeWatts(body.get("exportLimitKw"));
+        return body.get("end")
+                .validate(() -> new Operation.SetLimit(marketId, startMillis, endMillis, importWatts, exportWatts));
+    }
+
+    static Operation.SetMargin readMargin(String marketId, Field body) {
+        return new Operation.SetMargin(
+                marketId, readNodeWatts(body.asObject("marginKw").get("marginKw")));
+    }
+
+    static Operation.SetBaseLoad readBaseLoad(String marketId, Field body) {
+        return new Operation.SetBaseLoad(
+                marketId, readLoads(body.asObject("baseLoad").get("baseLoad")));
+    }
+
+    static List<BaseLoad> readLoads(Field list) {
+        return list.asList(element -> {
+            Field start = element.asObject("start", "loadKw").get("start");
+            long watts = readWatts(element.get("loadKw"), -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+            return start.validate(() -> new BaseLoad(start.asTimeMillis(), watts));
+        });
+    }
+
+    static Operation.PublishSupply readSupply(String marketId, Field body) {
+        return new Operation.PublishSupply(
+                marketId, body.asObject("slots").get("slots").asList(RequestBodies::readSlotSupply));
+    }
+
+    static Operation.EnrolDevices readEnrolment(String feederId, Field body) {
+        return new Operation.EnrolDevices(
+                feederId, body.asObject("devices").get("devices").asList(device -> readDevice(feederId, device)));
+    }
+
+    static long readNodeWatts(Field kilowatts) {
+        return readWatts(kilowatts, 0, Limits.MAX_NODE_WATTS);
+    }
+
+    private static OrderTerms readTerms(Field body, Side side) {
+        Field energy = body.get("energyKwh");
+        long energyWh = energy.validate(() -> Limits.checkEnergy("energy", Units.fromKilo(energy.asDecimal())));
+        long startMillis = body.get("earliestStart").asTimeMillisOrElse(0);
+        Field deadline = body.get("deadline");
+        long deadlineMillis = deadline.asTimeMillis();
+        long maxWatts = readWatts(body.get("maxPowerKw"), 1, Limits.MAX_DEVICE_WATTS);
+        ServiceLevel level = body.get("serviceLevel").asEnum(ServiceLevel.class);
+        Field price = body.get("limitPricePerMwh");
+        int limitPrice = price.isPresent()
+                ? price.validate(() -> side.toLimitPrice(price.asDecimal()))
+                : OrderTerms.NO_LIMIT_PRICE;
+        return deadline.validate(
+                () -> new OrderTerms(side, energyWh, startMillis, deadlineMillis, maxWatts, level, limitPrice));
+    }
+
+    private static SlotSupply readSlotSupply(Field slot) {
+        long startMillis = slot.asObject("start", "tranches").get("start").asTimeMillis();
+        Field tranches = slot.get("tranches");
+        return tranches.validate(() -> new SlotSupply(startMillis, tranches.asList(RequestBodies::readTranche)));
+    }
+
+    private static Tranche readTranche(Field tranche) {
+        Field price = tranche.asObject("pricePerMwh", "quantityKw").get("pricePerMwh");
+        return new Tranche(
+                price.validate(() -> Units.fromPoundsPerMwh(price.asDecimal(), RoundingMode.HALF_EVEN)),
+                readNodeWatts(tranche.get("quantityKw")));
+    }
+
+    private static Device readDevice(String feederId, Field device) {
+        device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw");
+        return new Device(
+                device.get("deviceId").asId(),
+                device.get("homeId").asId(),
+                feederId,
+                device.get("kind").asEnum(DeviceKind.class),
+                readWatts(device.get("maxImportKw"), 0, Limits.MAX_DEVICE_WATTS),
+                readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS));
+    }
+
+    private static long readWatts(Field kilowatts, long minimumWatts, long maximumWatts) {
+        return kilowatts.validate(
+                () -> Limits.checkPower("power", Units.fromKilo(kilowatts.asDecimal()), minimumWatts, maximumWatts));
+    }
+}

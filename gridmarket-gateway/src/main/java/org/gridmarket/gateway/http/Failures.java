@@ -1,0 +1,54 @@
+package org.gridmarket.gateway.http;
+
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.Futures;
+import org.gridmarket.core.InvalidInputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps the failures of handlers to status codes. */
+final class Failures {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
+
+    private Failures() {}
+
+    static HttpException translate(Throwable failure, String path, HttpLimits limits) {
+        Throwable cause = Futures.unwrap(failure);
+        String message = String.valueOf(cause.getMessage());
+        if (cause instanceof HttpException exception) {
+            return exception;
+        }
+        if (cause instanceof InvalidInputException) {
+            return HttpException.invalidInput(message);
+        }
+        if (cause instanceof TimeoutException) {
+            return HttpException.unavailable(
+                    "request timed out after " + limits.handlerTimeout().toMillis() + " ms");
+        }
+        if (cause instanceof RejectedExecutionException) {
+            return HttpException.unavailable("node is shutting down");
+        }
+        if (!(cause instanceof ClientException exception)) {
+            return reportInternalError(cause, path);
+        }
+        return switch (exception.getKind()) {
+            case UNAUTHENTICATED -> HttpException.unauthenticated(message);
+            case PERMISSION_DENIED -> HttpException.permissionDenied(message);
+            case NOT_FOUND -> HttpException.notFound(message);
+            case EXPIRED -> HttpException.expired(message);
+            case OVERLOADED ->
+                new HttpException(HttpStatus.TOO_MANY_REQUESTS_429, "overloaded", message)
+                        .withRetryAfter(exception.getRetryAfterMillis());
+            case UNAVAILABLE -> HttpException.unavailable(message);
+            case INTERNAL -> reportInternalError(exception, path);
+        };
+    }
+
+    private static HttpException reportInternalError(Throwable cause, String path) {
+        LOGGER.error("The request for {} failed", path, cause);
+        return HttpException.internalError();
+    }
+}

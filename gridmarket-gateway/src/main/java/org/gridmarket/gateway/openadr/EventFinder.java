@@ -1,0 +1,67 @@
+package org.gridmarket.gateway.openadr;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.gridmarket.client.Futures;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.network.Device;
+
+/** Finds one caller's events: the prices of the feeders on which it has devices, and then each device's limits. */
+record EventFinder(DeviceFinder devices) {
+    CompletableFuture<List<EventJson>> listPage(Search search) {
+        return search.targets().isEmpty() ? listAll(search) : listTargeted(search);
+    }
+
+    private CompletableFuture<List<EventJson>> listAll(Search search) {
+        return devices.listFeederIds()
+                .thenCompose(feederIds -> devices.listPage(search.advancePast(feederIds.size()))
+                        .thenCompose(page -> readEvents(search.selectPage(feederIds), page)));
+    }
+
+    private CompletableFuture<List<EventJson>> listTargeted(Search search) {
+        return devices.findByTargets(search.targets()).thenCompose(matches -> {
+            List<String> feederIds = matches.stream()
+                    .map(Device::feederId)
+                    .distinct()
+                    .filter(feederId -> search.targets().contains(ObjectIds.formatFeederTarget(feederId)))
+                    .toList();
+            List<Device> targetedDevices = matches.stream()
+                    .filter(device -> search.targets().contains(ObjectIds.formatResourceId(device)))
+                    .toList();
+            return readEvents(
+                    search.selectPage(feederIds),
+                    search.advancePast(feederIds.size()).selectPage(targetedDevices));
+        });
+    }
+
+    private CompletableFuture<List<EventJson>> readEvents(List<String> feederIds, List<Device> limitedDevices) {
+        return devices.queries()
+                .getClock()
+                .thenCompose(clock -> Futures.gather(feederIds, feederId -> readPrices(feederId, clock.readingMillis()))
+                        .thenCombine(
+                                Futures.gather(limitedDevices, device -> readLimits(device, clock.readingMillis())),
+                                (prices, limits) -> Stream.concat(prices.values().stream(), limits.values().stream())
+                                        .toList()));
+    }
+
+    private CompletableFuture<EventJson> readPrices(String feederId, long nowMillis) {
+        return devices.queries()
+                .getQuote(feederId)
+                .thenCombine(
+                        getSlotParameters(feederId),
+                        (quote, parameters) -> EventJson.ofQuote(quote, parameters, nowMillis));
+    }
+
+    private CompletableFuture<EventJson> readLimits(Device device, long nowMillis) {
+        return devices.queries()
+                .getDevice(device.id())
+                .thenCombine(
+                        getSlotParameters(device.feederId()),
+                        (detail, parameters) -> EventJson.ofSchedule(detail, parameters, nowMillis));
+    }
+
+    private CompletableFuture<MarketParameters> getSlotParameters(String feederId) {
+        return devices.cache().getSlotParameters(devices.queries(), feederId);
+    }
+}

@@ -1,0 +1,124 @@
+package org.gridmarket.gateway.openadr;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.Quote;
+import org.jspecify.annotations.Nullable;
+
+/** A feeder's prices or a device's limits. An event keeps its id, and its intervals move with the horizon. */
+record EventJson(
+        @JsonUnwrapped Metadata metadata,
+        String programID,
+        String eventName,
+        List<String> targets,
+        List<PayloadDescriptor> payloadDescriptors,
+        List<Interval> intervals) {
+    private static final PayloadDescriptor PRICE = new PayloadDescriptor("PRICE", "KWH", "GBP");
+    private static final PayloadDescriptor EXPORT_PRICE = new PayloadDescriptor("EXPORT_PRICE", "KWH", "GBP");
+    private static final PayloadDescriptor IMPORT_LIMIT = new PayloadDescriptor("IMPORT_CAPACITY_LIMIT", "KW", null);
+    private static final PayloadDescriptor EXPORT_LIMIT = new PayloadDescriptor("EXPORT_CAPACITY_LIMIT", "KW", null);
+
+    static final List<PayloadDescriptor> ALL_PAYLOAD_DESCRIPTORS =
+            List.of(PRICE, EXPORT_PRICE, IMPORT_LIMIT, EXPORT_LIMIT);
+
+    record PayloadDescriptor(
+            String objectType,
+            String payloadType,
+            String units,
+            @Nullable String currency) {
+        PayloadDescriptor(String payloadType, String units, @Nullable String currency) {
+            this("EVENT_PAYLOAD_DESCRIPTOR", payloadType, units, currency);
+        }
+
+        ValuesMap createPayload(BigDecimal value) {
+            return ValuesMap.of(payloadType, value);
+        }
+    }
+
+    record IntervalPeriod(Instant start, String duration) {}
+
+    record Interval(int id, IntervalPeriod intervalPeriod, List<ValuesMap> payloads) {
+        static Interval of(int id, long startMillis, long durationMillis, ValuesMap... payloads) {
+            String duration = Duration.ofMillis(durationMillis).toString();
+            return new Interval(id, new IntervalPeriod(Instant.ofEpochMilli(startMillis), duration), List.of(payloads));
+        }
+    }
+
+    /** Returns an event with an interval for each open slot. */
+    static EventJson ofQuote(Quote quote, MarketParameters parameters, long nowMillis) {
+        List<Interval> intervals = new ArrayList<>();
+        for (Quote.SlotPrice slot : quote.slots()) {
+            BigDecimal poundsPerKwh = Units.toPoundsPerMwh(slot.price()).movePointLeft(3);
+            intervals.add(Interval.of(
+                    intervals.size(),
+                    slot.startMillis(),
+                    parameters.getSlotMillis(),
+                    PRICE.createPayload(poundsPerKwh),
+                    EXPORT_PRICE.createPayload(poundsPerKwh)));
+        }
+        return create(
+                ObjectIds.formatFeederTarget(quote.marketId()),
+                "Prices of " + quote.marketId(),
+                List.of(PRICE, EXPORT_PRICE),
+                intervals,
+                nowMillis);
+    }
+
+    /** Returns an event whose intervals cover the horizon without a gap, so both limits are 0 outside the fills. */
+    static EventJson ofSchedule(DeviceDetail detail, MarketParameters parameters, long nowMillis) {
+        long startMillis = nowMillis - nowMillis % 1000;
+        long endMillis = startMillis + TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS));
+        NavigableMap<Long, Long> powerSteps = computePowerSteps(detail, startMillis);
+        List<Interval> intervals = new ArrayList<>();
+        long importWatts = 0;
+        while (startMillis < endMillis) {
+            importWatts += powerSteps.getOrDefault(startMillis, 0L);
+            long nextMillis = Objects.requireNonNullElse(powerSteps.higherKey(startMillis), endMillis);
+            intervals.add(Interval.of(
+                    intervals.size(),
+                    startMillis,
+                    nextMillis - startMillis,
+                    IMPORT_LIMIT.createPayload(Units.toKilo(Math.max(0, importWatts))),
+                    EXPORT_LIMIT.createPayload(Units.toKilo(Math.max(0, -importWatts)))));
+            startMillis = nextMillis;
+        }
+        return create(
+                ObjectIds.formatResourceId(detail.device()),
+                "Limits of " + detail.device().id(),
+                List.of(IMPORT_LIMIT, EXPORT_LIMIT),
+                intervals,
+                nowMillis);
+    }
+
+    /** Returns each change in net import, in watts, by time. Changes before {@code startMillis} count at that time. */
+    private static NavigableMap<Long, Long> computePowerSteps(DeviceDetail detail, long startMillis) {
+        NavigableMap<Long, Long> steps = new TreeMap<>();
+        for (DeviceDetail.Order order : detail.orders()) {
+            for (DeviceDetail.Fill fill : order.schedule()) {
+                steps.merge(Math.max(startMillis, fill.startMillis()), (long) fill.powerWatts(), Long::sum);
+                steps.merge(Math.max(startMillis, fill.endMillis()), (long) -fill.powerWatts(), Long::sum);
+            }
+        }
+        steps.values().removeIf(watts -> watts == 0);
+        return steps;
+    }
+
+    private static EventJson create(
+            String target, String name, List<PayloadDescriptor> descriptors, List<Interval> intervals, long nowMillis) {
+        Metadata metadata =
+                new Metadata(ObjectIds.formatEventId(target), "EVENT", Instant.EPOCH, Instant.ofEpochMilli(nowMillis));
+        return new EventJson(metadata, ObjectIds.PROGRAM_ID, name, List.of(target), descriptors, intervals);
+    }
+}

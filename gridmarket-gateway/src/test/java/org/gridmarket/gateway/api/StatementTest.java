@@ -1,0 +1,21 @@
+package org.gridmarket.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class StatementTest {
+    @Test
+    void refusesAPeriodThatExpiredEventsMayHaveChanged() {
+        assertThatThrownBy(() -> checkRetention("2027-01-04T10:59:59Z"))
+                .hasMessageContaining("'from' must be 2027-01-04T11:00:00Z or later");
+        assertThatCode(() -> checkRetention("2027-01-04T11:00:00Z")).doesNotThrowAnyException();
+    }
+
+    private static void checkRetention(String from) {
+        new Statement("home", new Period(Instant.parse(from).toEpochMilli(), Long.MAX_VALUE))
+                .checkRetention("ev", Instant.parse("2027-01-01T10:45:00Z").toEpochMilli());
+    }
+}

@@ -1,0 +1,62 @@
+package org.gridmarket.gateway.openadr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.DeviceDetail;
+import org.junit.jupiter.api.Test;
+
+class EventJsonTest {
+    private static final long MINUTE_MILLIS = 60_000;
+
+    @Test
+    void limitsAreNetPowerOfAllOrdersFromNowAndZeroElsewhere() {
+        DeviceDetail.Order buy =
+                createOrder(Side.BUY, createFill(0, 10, 1000), createFill(10, 30, 5000), createFill(30, 60, 5000));
+        DeviceDetail.Order sell = createOrder(Side.SELL, createFill(45, 60, -1500), createFill(90, 100, -2000));
+        Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
+
+        EventJson event = EventJson.ofSchedule(
+                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell)),
+                MarketParameters.DEFAULTS,
+                20 * MINUTE_MILLIS);
+
+        assertThat(event.intervals())
+                .map(EventJsonTest::describeInterval)
+                .containsExactly(
+                        "1970-01-01T00:20:00Z PT25M import 5.0 export 0.0",
+                        "1970-01-01T00:45:00Z PT15M import 3.5 export 0.0",
+                        "1970-01-01T01:00:00Z PT30M import 0.0 export 0.0",
+                        "1970-01-01T01:30:00Z PT10M import 0.0 export 2.0",
+                        "1970-01-01T01:40:00Z PT34H40M import 0.0 export 0.0");
+    }
+
+    private static String describeInterval(EventJson.Interval interval) {
+        return String.format(
+                Locale.ROOT,
+                "%s %s import %.1f export %.1f",
+                interval.intervalPeriod().start(),
+                interval.intervalPeriod().duration(),
+                (BigDecimal) interval.payloads().get(0).values().get(0),
+                (BigDecimal) interval.payloads().get(1).values().get(0));
+    }
+
+    private static DeviceDetail.Order createOrder(Side side, DeviceDetail.Fill... fills) {
+        OrderTerms terms = new OrderTerms(
+                side, 10_000, 0, 120 * MINUTE_MILLIS, 5000, ServiceLevel.GOLD, OrderTerms.NO_LIMIT_PRICE);
+        return new DeviceDetail.Order(side.name(), terms, OrderStatus.PARTIAL, 0, List.of(fills));
+    }
+
+    private static DeviceDetail.Fill createFill(long startMinute, long endMinute, int powerWatts) {
+        return new DeviceDetail.Fill(startMinute * MINUTE_MILLIS, endMinute * MINUTE_MILLIS, powerWatts, 0);
+    }
+}

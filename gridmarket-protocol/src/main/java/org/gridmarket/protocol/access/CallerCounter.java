@@ -1,0 +1,51 @@
+package org.gridmarket.protocol.access;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Counts the use of one of the node's resources against a limit for each token and another for each role, so that
+ * aggregators together cannot use the operators' part. It is thread-safe.
+ */
+public final class CallerCounter {
+    private final long tokenLimit;
+    private final long roleLimit;
+    private final Map<String, Long> countsByName = new ConcurrentHashMap<>();
+    private final AtomicLongArray countsByRole = new AtomicLongArray(Role.values().length);
+
+    public CallerCounter(long tokenLimit) {
+        this(tokenLimit, Long.MAX_VALUE);
+    }
+
+    public CallerCounter(long tokenLimit, long roleLimit) {
+        this.tokenLimit = tokenLimit;
+        this.roleLimit = roleLimit;
+    }
+
+    public boolean isExhausted(Caller caller) {
+        return getRemaining(caller) <= 0;
+    }
+
+    /** Adds {@code amount} and returns true, unless that would exceed a limit. */
+    public synchronized boolean tryAdd(Caller caller, long amount) {
+        if (amount > 0 && amount > getRemaining(caller)) {
+            return false;
+        }
+        add(caller, amount);
+        return true;
+    }
+
+    public void add(Caller caller, long amount) {
+        if (amount != 0) {
+            countsByName.merge(caller.name(), amount, (count, change) -> count + change == 0 ? null : count + change);
+            countsByRole.addAndGet(caller.role().ordinal(), amount);
+        }
+    }
+
+    private long getRemaining(Caller caller) {
+        return Math.min(
+                tokenLimit - countsByName.getOrDefault(caller.name(), 0L),
+                roleLimit - countsByRole.get(caller.role().ordinal()));
+    }
+}

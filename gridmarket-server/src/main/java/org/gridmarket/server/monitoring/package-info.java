@@ -1,0 +1,2 @@
+/** The node's readiness check and Prometheus metrics. */
+package org.gridmarket.server.monitoring;
