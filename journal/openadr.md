@@ -27,3 +27,16 @@ millions of devices.
 
 `ven` is `allOf` two schemas whose `objectType` enumerations are disjoint, and so is `resource`, so no response can validate. The
 test asserts that they are disjoint before it corrects them, so it fails once the published file is fixed.
+
+## Overlapping events
+
+A resource has a price event and a limit event in one program, over the same hours. `Timeline::from_events` of openleadr-rs
+(3713d36) keeps one event for each instant, and with equal priorities which one is unspecified.
+
+| Option | Result, by that source |
+|---|---|
+| Priorities alone | The limit event covers the horizon, so the timeline loses every price |
+| A program for each kind | Both survive, but a client that filters by `programID=gridmarket` silently loses one kind |
+| The limit event has priority 0 and repeats the prices: chosen | Both survive. Ids, filters and the price event are unchanged |
+
+The limit event grows from a few intervals to one for each open slot, 72 at most by default.

@@ -1,11 +1,15 @@
 package org.gridmarket.gateway.openadr;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.view.Quote;
 
 /** Finds one caller's events: the prices of the feeders on which it has devices, and then each device's limits. */
 record EventFinder(DeviceFinder devices) {
@@ -36,29 +40,36 @@ record EventFinder(DeviceFinder devices) {
     }
 
     private CompletableFuture<List<EventJson>> readEvents(List<String> feederIds, List<Device> limitedDevices) {
-        return devices.queries()
-                .getClock()
-                .thenCompose(clock -> Futures.gather(feederIds, feederId -> readPrices(feederId, clock.readingMillis()))
-                        .thenCombine(
-                                Futures.gather(limitedDevices, device -> readLimits(device, clock.readingMillis())),
-                                (prices, limits) -> Stream.concat(prices.values().stream(), limits.values().stream())
-                                        .toList()));
+        return devices.queries().getClock().thenCompose(clock -> {
+            Map<String, CompletableFuture<Quote>> quotes = new HashMap<>();
+            Function<String, CompletableFuture<Quote>> readQuote =
+                    feederId -> quotes.computeIfAbsent(feederId, devices.queries()::getQuote);
+            long nowMillis = clock.readingMillis();
+            return Futures.gather(
+                            feederIds,
+                            feederId -> readQuote.apply(feederId).thenCompose(quote -> readPrices(quote, nowMillis)))
+                    .thenCombine(
+                            Futures.gather(
+                                    limitedDevices,
+                                    device -> readQuote
+                                            .apply(device.feederId())
+                                            .thenCompose(quote -> readLimits(device, quote, nowMillis))),
+                            (prices, limits) -> Stream.concat(prices.values().stream(), limits.values().stream())
+                                    .toList());
+        });
     }
 
-    private CompletableFuture<EventJson> readPrices(String feederId, long nowMillis) {
-        return devices.queries()
-                .getQuote(feederId)
-                .thenCombine(
-                        getSlotParameters(feederId),
-                        (quote, parameters) -> EventJson.ofQuote(quote, parameters, nowMillis));
+    private CompletableFuture<EventJson> readPrices(Quote quote, long nowMillis) {
+        return getSlotParameters(quote.marketId())
+                .thenApply(parameters -> EventJson.ofQuote(quote, parameters, nowMillis));
     }
 
-    private CompletableFuture<EventJson> readLimits(Device device, long nowMillis) {
+    private CompletableFuture<EventJson> readLimits(Device device, Quote quote, long nowMillis) {
         return devices.queries()
                 .getDevice(device.id())
                 .thenCombine(
                         getSlotParameters(device.feederId()),
-                        (detail, parameters) -> EventJson.ofSchedule(detail, parameters, nowMillis));
+                        (detail, parameters) -> EventJson.ofSchedule(detail, quote, parameters, nowMillis));
     }
 
     private CompletableFuture<MarketParameters> getSlotParameters(String feederId) {

@@ -13,6 +13,7 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.Quote;
 import org.junit.jupiter.api.Test;
 
 class EventJsonTest {
@@ -27,6 +28,7 @@ class EventJsonTest {
 
         EventJson event = EventJson.ofSchedule(
                 new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell)),
+                new Quote("feeder", 1, 0, 0, List.of()),
                 MarketParameters.DEFAULTS,
                 20 * MINUTE_MILLIS);
 

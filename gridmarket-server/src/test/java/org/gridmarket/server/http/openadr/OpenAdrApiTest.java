@@ -13,9 +13,12 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
@@ -162,14 +165,32 @@ class OpenAdrApiTest {
 
         double importKwh = 0;
         for (JsonNode interval : events.at("/1/intervals")) {
-            assertThat(interval.findValuesAsText("type"))
-                    .containsExactly("IMPORT_CAPACITY_LIMIT", "EXPORT_CAPACITY_LIMIT");
+            assertThat(interval.findValuesAsText("type")).startsWith("IMPORT_CAPACITY_LIMIT", "EXPORT_CAPACITY_LIMIT");
             assertThat(interval.at("/payloads/1/values/0").decimalValue()).isZero();
             Duration duration =
                     Duration.parse(interval.at("/intervalPeriod/duration").asText());
             importKwh += interval.at("/payloads/0/values/0").asDouble() * (double) duration.toSeconds() / 3600;
         }
         assertThat(importKwh).isBetween(10.49, 10.51);
+
+        // A client that keeps only the event of the highest priority, which is the lowest number, still has every
+        // price.
+        assertThat(events.findValuesAsText("priority")).containsExactly("1", "0");
+        Map<String, List<JsonNode>> pricesByEnd = new HashMap<>();
+        for (JsonNode interval : events.at("/1/intervals")) {
+            pricesByEnd.put(
+                    formatEnd(interval),
+                    interval.get("payloads").valueStream().skip(2).toList());
+        }
+        for (JsonNode slot : events.at("/0/intervals")) {
+            assertThat(pricesByEnd.get(formatEnd(slot))).containsExactlyElementsOf(slot.get("payloads"));
+        }
+    }
+
+    private static String formatEnd(JsonNode interval) {
+        return Instant.parse(interval.at("/intervalPeriod/start").asText())
+                .plus(Duration.parse(interval.at("/intervalPeriod/duration").asText()))
+                .toString();
     }
 
     @Test
