@@ -93,6 +93,9 @@ class DashboardTest {
         browser.waitForText("#market", "requested for Tue 15 Jan 18:00", "Limit 100 kW");
         browser.clickElement("#members a[href*='home-2']");
         browser.waitForText("#market", "Buy 7 kWh by Tue 15 Jan 19:00", "Queued", "The order's limit price");
+        browser.waitForText("#market", "Home's buy shortfall", "Mean buy shortfall");
+        browser.enterText("#search", "north-1", Keys.ENTER);
+        browser.waitForText("#market", "north-1 Feeder");
 
         assertThat(browser.drainConsole()).isEmpty();
         Object urls = browser.driver()
@@ -183,13 +186,7 @@ class DashboardTest {
 
     @Test
     void readOnlyTokenSignsInWithoutControlsUntilRevoked() {
-        TokenScope scope = TokenScope.newBuilder()
-                .setName("wall")
-                .setRole(TokenScope.Role.READ_ONLY)
-                .build();
-        String token = client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
-                .join()
-                .getSecret();
+        String token = createReadOnlyToken("wall");
         browser.openUrl(Dashboard.formatSignInUrl(getNodeUrl(), "wrong"));
         browser.waitForText("#sign-in-error", "unknown or revoked");
         browser.enterText("#token", token, Keys.ENTER);
@@ -210,8 +207,15 @@ class DashboardTest {
                 LiveFleetOptions.DEFAULTS.withDeviceFilter(device -> device.kind() == DeviceKind.BATTERY);
         try (LiveFleet fleet = LiveFleet.start(cluster.getClusterFile(), SCENARIO, options);
                 DemoServer server = new DemoServer(cluster, client, fleet, Duration.ofMinutes(10))) {
-            assertThat(postWithoutToken(getNodeUrl(), "/demo/herd")).isEqualTo(404);
-            assertThat(postWithoutToken(server.getSignInUrl(), "/demo/herd")).isEqualTo(401);
+            assertThat(post(getNodeUrl(), "/demo/herd", "unknown")).isEqualTo(404);
+            assertThat(post(server.getSignInUrl(), "/demo/herd", "unknown")).isEqualTo(401);
+            String readOnlyToken = createReadOnlyToken("visitor");
+            assertThat(post(server.getSignInUrl(), "/demo/herd", readOnlyToken)).isEqualTo(403);
+            browser.openUrl(
+                    server.getSignInUrl().replace(cluster.getClusterFile().operatorToken(), readOnlyToken));
+            browser.waitForText("#dashboard", "visitor (read-only)", "Import by slot");
+            assertThat(browser.listTexts("button")).containsExactly("Sign out");
+            browser.openUrl("about:blank");
             browser.openUrl(server.getSignInUrl());
 
             browser.clickElement("button[value=herd]");
@@ -225,6 +229,7 @@ class DashboardTest {
 
             browser.clickElement("button[value=node-failure]");
             browser.waitForText("#cluster", "node-1 down", "5 of 6 nodes");
+            browser.waitForText("#alerts", "No answer from node-1");
             browser.clickElement("button[value=node-failure]:enabled");
             browser.waitForText("#demo-status", "has not recovered");
         } finally {
@@ -279,6 +284,16 @@ class DashboardTest {
         return nodeIds;
     }
 
+    private static String createReadOnlyToken(String name) {
+        TokenScope scope = TokenScope.newBuilder()
+                .setName(name)
+                .setRole(TokenScope.Role.READ_ONLY)
+                .build();
+        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .join()
+                .getSecret();
+    }
+
     private static String getNodeUrl() {
         return cluster.getClusterFile().nodes().get(1).httpUrl();
     }
@@ -297,8 +312,9 @@ class DashboardTest {
                 .isInstanceOf(CommandResult.Decided.class);
     }
 
-    private static int postWithoutToken(String baseUrl, String path) throws IOException, InterruptedException {
+    private static int post(String baseUrl, String path, String token) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl).resolve(path))
+                .header("Authorization", "Bearer " + token)
                 .POST(HttpRequest.BodyPublishers.noBody())
                 .build();
         return HttpClient.newHttpClient()

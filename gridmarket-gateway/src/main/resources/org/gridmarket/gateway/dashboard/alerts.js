@@ -1,6 +1,6 @@
-// Unavailable shards, cut-off markets and pending changes of limit.
+// Failed nodes, unavailable shards, cut-off markets and pending changes of limit.
 
-import { searchMarkets } from "./api.js";
+import { getJson, searchMarkets } from "./api.js";
 import { createMarketLink, createNote } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatNumber, formatPower } from "./format.js";
@@ -13,6 +13,7 @@ export async function loadAlerts() {
     ["cut_off", "pending"].map((state) => searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND })),
   );
   const alerts = [
+    ...(await loadClusterAlerts()),
     cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
     ...cutOff.markets.map(createCutOffAlert),
     createOverflowNote(cutOff, "cut off"),
@@ -20,6 +21,19 @@ export async function loadAlerts() {
     createOverflowNote(pending, "pending"),
   ];
   return alerts.some(Boolean) ? alerts : [createAlert("normal", "No market is cut off, and no derating is pending.")];
+}
+
+async function loadClusterAlerts() {
+  /** @type {Cluster} */
+  const { nodes, shards } = await getJson("/v1/cluster");
+  const failedNodeIds = nodes.filter((node) => !node.reachable).map((node) => node.nodeId);
+  const degradedShardIds = shards
+    .filter((shard) => shard.problems.length > 0)
+    .map((shard) => shard.shardId || "control");
+  return [
+    failedNodeIds.length > 0 && createAlert("critical", `No answer from ${formatIds(failedNodeIds)}.`),
+    degradedShardIds.length > 0 && createAlert("high", `Degraded shards: ${formatIds(degradedShardIds)}.`),
+  ];
 }
 
 /** @param {Market} market */

@@ -1,7 +1,7 @@
 // Small elements that several panels share.
 
 import { createElement, createSvgElement } from "./dom.js";
-import { formatLabel, formatNumber, formatPercent } from "./format.js";
+import { formatLabel, formatLoading, formatNumber } from "./format.js";
 import { formatLink, formatMarketLink, readRoute } from "./route.js";
 
 /**
@@ -74,7 +74,7 @@ export function createMarketRow(market, { href = formatMarketLink(market.marketI
     "flowKw" in market
       ? [
           createMeter(classifyLoading(market.peakLoadingPercent), market.peakLoadingPercent),
-          createElement("span", {}, formatFigure?.(market) ?? formatPercent(market.peakLoadingPercent)),
+          createElement("span", {}, formatFigure?.(market) ?? formatLoading(market.peakLoadingPercent)),
         ]
       : [createElement("span", {}), createElement("small", { class: "error" }, "no data")];
   const name = createElement("span", {}, `${market.marketId} `, createElement("small", {}, formatLabel(market.kind)));

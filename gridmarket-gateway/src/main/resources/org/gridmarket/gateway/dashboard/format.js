@@ -40,6 +40,11 @@ export function formatPercent(percent) {
   return `${formatNumber(percent, 1)}%`;
 }
 
+/** @param {number} percent a peak loading, which saturates, as it does for any flow under a limit of 0 */
+export function formatLoading(percent) {
+  return percent > 999 ? ">999%" : formatPercent(percent);
+}
+
 /** @param {string} instant in ISO 8601, with the offset Z */
 export function formatTime(instant) {
   return instant.slice(11, 16);

@@ -91,8 +91,12 @@ function createOrderFigures({ order, queuedAheadCount, homeShortfallPercent, lev
     createFigure("Cost in open slots", formatMoney(order.schedule.reduce((sum, fill) => sum + fill.amountGbp, 0))),
     createFigure("Limit price per MWh", formatMoney(order.limitPricePerMwh)),
     order.status !== "filled" && createFigure("Orders ranked ahead", formatNumber(queuedAheadCount)),
-    createFigure("Home's shortfall", formatPercent(homeShortfallPercent)),
-    createFigure(`Mean for ${order.serviceLevel}`, formatPercent(levelShortfallPercent)),
+    createFigure(`Home's ${order.side} shortfall`, formatPercent(homeShortfallPercent), "of ended orders"),
+    createFigure(
+      `Mean ${order.side} shortfall`,
+      formatPercent(levelShortfallPercent),
+      `of ${order.serviceLevel} homes`,
+    ),
   );
 }
 

@@ -38,7 +38,7 @@ async function showDashboard() {
     deleteToken();
     throw new Error(`token '${caller.name}' is limited to its own devices`);
   }
-  await Promise.all([initializeDemo(), selectOnlyRoot()]);
+  await Promise.all([initializeDemo(caller), selectOnlyRoot()]);
   getElement("dashboard").hidden = false;
   getElement("caller").textContent = caller.role === "operator" ? caller.name : `${caller.name} (read-only)`;
   getElement("sign-out").addEventListener("click", signOut);

@@ -15,7 +15,7 @@ import {
   createTabs,
 } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatLabel, formatMoney, formatNumber, formatPercent, formatPower } from "./format.js";
+import { formatLabel, formatLoading, formatMoney, formatNumber, formatPercent, formatPower } from "./format.js";
 import { createLimitButton } from "./limit-dialog.js";
 import { createCurvePanel, createFlowPanel, createPriceChart } from "./market-charts.js";
 import { formatLink } from "./route.js";
@@ -157,7 +157,7 @@ function createTiles(market) {
     "dl",
     { class: "figures tiles" },
     createFigure(exporting ? "Export now" : "Import now", formatPower(Math.abs(market.flowKw)), limit, "panel"),
-    createFigure("Peak loading", formatPercent(market.peakLoadingPercent), "over the horizon", loadingClass),
+    createFigure("Peak loading", formatLoading(market.peakLoadingPercent), "over the horizon", loadingClass),
     createFigure("Price now", formatMoney(market.slots[0].pricePerMwh), "per MWh", "panel"),
     createFigure(
       "Queued orders",

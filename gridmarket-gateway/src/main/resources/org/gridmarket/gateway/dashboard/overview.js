@@ -12,7 +12,7 @@ import {
   createTable,
 } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatDateTime, formatMoney, formatNumber, formatPercent, formatPower } from "./format.js";
+import { formatDateTime, formatLoading, formatMoney, formatNumber, formatPower } from "./format.js";
 import { formatMarketLink } from "./route.js";
 
 const CONGESTED_MARKET_COUNT = 10;
@@ -102,7 +102,7 @@ function createSupplyPointTile(root) {
       "h2",
       {},
       `${root.marketId} `,
-      createElement("small", {}, `peak loading ${formatPercent(root.peakLoadingPercent)}`),
+      createElement("small", {}, `peak loading ${formatLoading(root.peakLoadingPercent)}`),
     ),
     createMeter(classifyLoading(root.peakLoadingPercent), root.peakLoadingPercent),
     createElement(

@@ -24,7 +24,7 @@ export function initializeSearch() {
     location.replace(formatLink({ search: input.value, treeOffset: "" }));
   });
   getElement("search-form").addEventListener("submit", () => {
-    openHome(input.value.trim()).catch((error) => {
+    openById(input.value.trim()).catch((error) => {
       status.textContent = describeError(error);
     });
   });
@@ -38,12 +38,16 @@ export async function loadTree(route) {
 }
 
 /**
- * Opens the home that has `id`, or whose device has it. Shards scan their devices to find a home, so this runs on
- * submission and not on every keystroke.
+ * Opens the market or home that has `id`, or the home whose device has it. Shards scan their devices to find a home, so
+ * this runs on submission and not on every keystroke.
  * @param {string} id
  */
-async function openHome(id) {
+async function openById(id) {
   if (!id) {
+    return;
+  }
+  if (listAllMarkets(await searchMarkets({ pathTo: id, limit: 1 })).length > 0) {
+    location.assign(formatMarketLink(id));
     return;
   }
   /** @type {Device | undefined} */
@@ -51,7 +55,7 @@ async function openHome(id) {
     (await getJson(encodePath`/v1/devices/${id}`).catch(ignoreNotFound)) ??
     (await getJson(encodePath`/v1/homes/${id}/devices`).catch(ignoreNotFound))?.devices[0];
   if (!device) {
-    throw new Error(`No home or device has the id '${id}'.`);
+    throw new Error(`No market, home or device has the id '${id}'.`);
   }
   location.assign(formatMarketLink(device.feederId, { home: device.homeId }));
 }
