@@ -24,7 +24,8 @@ public final class AssetsFile {
             "excess_kwh",
             "unserved_kwh",
             "overload_cause",
-            "unmanaged_excess_kw");
+            "unmanaged_excess_kw",
+            "recoverable_kwh");
 
     private AssetsFile() {}
 
@@ -46,6 +47,7 @@ public final class AssetsFile {
                         .addKilo(asset.unservedWh())
                         .addEnum(usage.cause())
                         .addKilo(asset.unmanagedUsage().peak().getExcessWatts())
+                        .addKilo(asset.recoverableWh())
                         .endRow();
             }
         }

@@ -8,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.simulation.statistics.OverloadCause;
 
 /** Formats names and quantities for the report. */
 final class Labels {
@@ -24,6 +25,10 @@ final class Labels {
 
     static String formatKind(NodeKind kind) {
         return kind == NodeKind.GSP ? "Supply point" : formatName(kind.name());
+    }
+
+    static String formatCause(OverloadCause cause) {
+        return formatName(cause.name()).toLowerCase(Locale.ROOT);
     }
 
     static String formatCount(long count) {

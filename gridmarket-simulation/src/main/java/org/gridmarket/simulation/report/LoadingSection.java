@@ -116,7 +116,8 @@ final class LoadingSection {
         for (OverloadCause cause :
                 List.of(OverloadCause.BASE_LOAD, OverloadCause.DERATING, OverloadCause.FLEXIBLE_LOAD)) {
             rows.add(buildRow(
-                    "By " + Labels.formatName(cause.name()).toLowerCase(Locale.ROOT),
+                    "By " + Labels.formatCause(cause)
+                            + (cause == OverloadCause.FLEXIBLE_LOAD ? ", wholly or partly" : " alone"),
                     flows -> Labels.formatCount(
                             AssetLoading.groupOverloadedNodes(flows.run().getRankedAssets(), flows.usage())
                                     .getOrDefault(cause, List.of())

@@ -1,7 +1,6 @@
 package org.gridmarket.simulation.report;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 import org.gridmarket.simulation.statistics.AssetLoading;
 import org.gridmarket.simulation.statistics.LimitUsage;
@@ -35,7 +34,6 @@ final class ReinforcementSection {
         html.addWideTable(
                 List.of(
                         "Asset",
-                        "Kind",
                         "Direction",
                         "Limit",
                         "Peak",
@@ -44,6 +42,7 @@ final class ReinforcementSection {
                         "Hours at the limit",
                         "Excess energy",
                         "Unserved energy",
+                        "Recoverable energy",
                         "Overload cause"),
                 IntStream.range(0, rowCount)
                         .mapToObj(index -> buildRow(index + 1, constraints.get(index)))
@@ -56,7 +55,6 @@ final class ReinforcementSection {
         LimitUsage usage = asset.usage();
         return List.of(
                 rank + ". " + asset.getNodeId(),
-                Labels.formatKind(asset.node().getNode().kind()),
                 Labels.formatName(asset.direction().name()),
                 Labels.formatPower(usage.peak().limitWatts()),
                 Labels.formatPower(usage.peak().flowWatts()),
@@ -65,6 +63,7 @@ final class ReinforcementSection {
                 Labels.formatHours(usage.atLimitMillis()),
                 Labels.formatEnergy(usage.excessWh()),
                 Labels.formatEnergy(asset.unservedWh()),
+                Labels.formatEnergy(asset.recoverableWh()),
                 Labels.formatName(usage.cause().name()));
     }
 
@@ -72,8 +71,7 @@ final class ReinforcementSection {
         html.openElement("details");
         html.addElement(
                 "summary",
-                "Nodes overloaded by " + Labels.formatName(cause.name()).toLowerCase(Locale.ROOT) + ": "
-                        + Labels.formatCount(nodeIds.size()));
+                "Nodes overloaded by " + Labels.formatCause(cause) + ": " + Labels.formatCount(nodeIds.size()));
         html.openElement("ul", "class", "names");
         nodeIds.stream().limit(MAX_NAME_COUNT).forEach(id -> html.addElement("li", id));
         html.closeElement("ul");

@@ -16,9 +16,15 @@ import org.gridmarket.core.network.Direction;
  * @param usage under the run's allocation
  * @param unmanagedUsage with every order at full power from the start of its window
  * @param unservedWh the requested energy that this limit blocked
+ * @param recoverableWh the part of it that raising this limit alone could serve
  */
 public record AssetLoading(
-        NodeLoading node, Direction direction, LimitUsage usage, LimitUsage unmanagedUsage, long unservedWh) {
+        NodeLoading node,
+        Direction direction,
+        LimitUsage usage,
+        LimitUsage unmanagedUsage,
+        long unservedWh,
+        long recoverableWh) {
     private static final Comparator<AssetLoading> RANKING = Comparator.<AssetLoading>comparingLong(
                     asset -> asset.usage.excessWh() + asset.unservedWh)
             .thenComparingDouble(asset -> asset.usage.peak().getLoadingPercent())
@@ -34,7 +40,8 @@ public record AssetLoading(
                                 direction,
                                 LimitUsage.compute(run, node, direction, node::getFlowWatts),
                                 LimitUsage.compute(run, node, direction, node::getUnmanagedFlowWatts),
-                                unserved.getUnservedWh(node, direction))))
+                                unserved.getUnservedWh(node, direction),
+                                unserved.getRecoverableWh(node, direction))))
                 .sorted(RANKING)
                 .toList();
     }

@@ -74,6 +74,11 @@ public final class NodeLoading {
         return flowWatts >= AT_LIMIT_SHARE * limit.lowestWatts() - marginWatts;
     }
 
+    long computeUnsoldWatts(int slotIndex, Direction direction) {
+        long flowWatts = direction.getSign() * getFlowWatts(slotIndex);
+        return Math.max(0, computeLimit(slotIndex, direction).meanWatts() - marginWatts - flowWatts);
+    }
+
     public SlotLimit computeLimit(int slotIndex, Direction direction) {
         long directedBaseWatts = direction.getSign() * getBaseWatts(slotIndex);
         boolean isImport = direction == Direction.IMPORT;

@@ -1,5 +1,6 @@
 package org.gridmarket.simulation.statistics;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,15 @@ final class UnservedEnergy {
 
     private record Key(NodeLoading node, Direction direction) {}
 
+    /** The energy that an order could have taken in one slot, had {@code node} not been at its limit. */
+    private record BlockedSlot(int slotIndex, NodeLoading node, double energyWh) {}
+
     private final RunStatistics run;
     private final Map<Key, Double> unservedWh = new HashMap<>();
+    private final Map<Key, Double> recoverableWh = new HashMap<>();
+
+    /** By slot, the ancestors' headroom that no earlier shortfall has used. */
+    private final Map<Key, double[]> upstreamHeadroomWh = new HashMap<>();
 
     UnservedEnergy(RunStatistics run) {
         this.run = run;
@@ -37,6 +45,12 @@ final class UnservedEnergy {
         return Math.round(unservedWh.getOrDefault(new Key(node, direction), 0.0));
     }
 
+    /** Returns the part of the unserved energy for which the node's ancestors had headroom. */
+    long getRecoverableWh(NodeLoading node, Direction direction) {
+        return Math.min(
+                getUnservedWh(node, direction), Math.round(recoverableWh.getOrDefault(new Key(node, direction), 0.0)));
+    }
+
     /** Returns, for each slot, the first node of {@code path} that was at its limit. */
     private List<Optional<NodeLoading>> findBindingNodes(List<NodeLoading> path, Direction direction) {
         return IntStream.range(0, run.getSlotCount())
@@ -50,7 +64,7 @@ final class UnservedEnergy {
 
     private void addShortfall(Shortfall shortfall, List<Optional<NodeLoading>> bindingNodeBySlot) {
         SlotGrid grid = run.getGrid();
-        Map<NodeLoading, Double> blockedWhByNode = new HashMap<>();
+        List<BlockedSlot> blockedSlots = new ArrayList<>();
         double blockedWh = 0;
         double unblockedWh = 0;
         int endIndex = Math.min(run.getSlotCount(), grid.getSlotIndex(shortfall.endMillis() - 1) + 1);
@@ -62,7 +76,7 @@ final class UnservedEnergy {
             double energyWh = shortfall.watts() * (overlapMillis / HOUR_MILLIS);
             Optional<NodeLoading> bindingNode = bindingNodeBySlot.get(slotIndex);
             if (bindingNode.isPresent()) {
-                blockedWhByNode.merge(bindingNode.get(), energyWh, Double::sum);
+                blockedSlots.add(new BlockedSlot(slotIndex, bindingNode.get(), energyWh));
                 blockedWh += energyWh;
             } else {
                 unblockedWh += energyWh;
@@ -71,7 +85,25 @@ final class UnservedEnergy {
         // What the order could have taken while no limit bound was lost to its limit price or to supply.
         double missedWh = Math.max(0, shortfall.requestedWh() - Math.max((double) shortfall.servedWh(), unblockedWh));
         double share = Math.min(1, missedWh / blockedWh);
-        blockedWhByNode.forEach((node, energyWh) ->
-                unservedWh.merge(new Key(node, shortfall.direction()), share * energyWh, Double::sum));
+        for (BlockedSlot slot : blockedSlots) {
+            Key key = new Key(slot.node(), shortfall.direction());
+            unservedWh.merge(key, share * slot.energyWh(), Double::sum);
+            double[] headroomWh = upstreamHeadroomWh.computeIfAbsent(key, this::computeUpstreamHeadroomWh);
+            double energyWh = Math.min(missedWh, Math.min(slot.energyWh(), headroomWh[slot.slotIndex()]));
+            headroomWh[slot.slotIndex()] -= energyWh;
+            missedWh -= energyWh;
+            recoverableWh.merge(key, energyWh, Double::sum);
+        }
+    }
+
+    private double[] computeUpstreamHeadroomWh(Key key) {
+        List<NodeLoading> path = run.getLoading().listPath(key.node().getNode().id());
+        double slotHours = run.getGrid().slotMillis() / HOUR_MILLIS;
+        return IntStream.range(0, run.getSlotCount())
+                .mapToDouble(slotIndex -> path.stream()
+                        .skip(1)
+                        .mapToDouble(ancestor -> slotHours * ancestor.computeUnsoldWatts(slotIndex, key.direction()))
+                        .reduce(Double.POSITIVE_INFINITY, Math::min))
+                .toArray();
     }
 }

@@ -71,7 +71,7 @@ class ReportTest {
                 .isEqualTo(new Summary.Overloads(1, 1, Map.of("base_load", List.of(FEEDER_ID))));
         assertThat(renderAssets(run).get(0))
                 .isEqualTo("1,f,feeder,import," + limitKw + ",2," + excessKw + ",18:00:00Z,2,2," + excessKwh
-                        + ",0,base_load," + excessKw);
+                        + ",0,base_load," + excessKw + ",0");
         assertThat(renderReport(run))
                 .contains(
                         "<strong>1</strong>\n<span>nodes overloaded",
@@ -98,7 +98,7 @@ class ReportTest {
                                 "12"));
 
         assertThat(renderAssets(runScenario()).get(0))
-                .isEqualTo("1,f,feeder,import,0,2,2,19:00:00Z,0.5,0.5,0.2,0,derating,2");
+                .isEqualTo("1,f,feeder,import,0,2,2,19:00:00Z,0.5,0.5,0.2,0,derating,2,0");
     }
 
     @Test
@@ -108,8 +108,17 @@ class ReportTest {
 
         assertThat(renderAssets(runScenario()))
                 .startsWith(
-                        "1,gsp,gsp,import,7,7,0,18:00:00Z,2,0,0,5,none,5",
-                        "2,f,feeder,import,12,7,0,18:00:00Z,0,0,0,0,none,0");
+                        "1,gsp,gsp,import,7,7,0,18:00:00Z,2,0,0,5,none,5,5",
+                        "2,f,feeder,import,12,7,0,18:00:00Z,0,0,0,0,none,0,0");
+    }
+
+    @Test
+    void limitsRecoverableEnergyToTheHeadroomOfTheParent() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 20, "20:00"));
+        replaceText("network.csv", "12,12", "7,12");
+        replaceText("network.csv", "100,100", "9,100");
+
+        assertThat(renderAssets(runScenario()).get(0)).isEqualTo("1,f,feeder,import,7,7,0,18:00:00Z,2,0,0,10,none,5,4");
     }
 
     @Test
@@ -131,7 +140,7 @@ class ReportTest {
 
         assertThat(run.computeSummary().sellLevels().get("silver").homes().worstOnePercentServedPercent())
                 .isEqualByComparingTo("50");
-        assertThat(renderAssets(run).get(0)).isEqualTo("1,f,feeder,export,3,3,0,18:00:00Z,2,0,0,10,none,5");
+        assertThat(renderAssets(run).get(0)).isEqualTo("1,f,feeder,export,3,3,0,18:00:00Z,2,0,0,10,none,5,10");
         String html = renderReport(run);
         assertThat(html)
                 .contains("Silver sellers (% served)", "50.00% / 50.00%", "Mean price received by sellers, silver");
