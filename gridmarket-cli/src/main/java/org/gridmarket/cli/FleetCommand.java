@@ -7,6 +7,7 @@ import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.cli.cluster.TerminationSignal;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
@@ -86,6 +87,9 @@ final class FleetCommand implements Callable<Integer> {
 
     @ArgGroup(exclusive = false)
     private LiveOptions live = new LiveOptions();
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public Integer call() throws Exception {

@@ -3,6 +3,7 @@ package org.gridmarket.cli;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Objects;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.generator.GeneratedScenario;
@@ -65,6 +66,9 @@ final class GenerateCommand implements Runnable {
             paramLabel = "SCENARIO",
             description = "Uses this scenario's network, base load and devices. Devices are generated if it has none.")
     private @Nullable Path networkDirectory;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public void run() {

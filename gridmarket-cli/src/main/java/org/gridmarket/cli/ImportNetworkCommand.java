@@ -2,6 +2,7 @@ package org.gridmarket.cli;
 
 import java.nio.file.Path;
 import java.time.LocalDate;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.scenario.importer.network.BaseLoadOptions;
 import org.gridmarket.scenario.importer.network.NetworkImporter;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ final class ImportNetworkCommand implements Runnable {
 
     @Option(names = "--no-model-profiles", description = "Ignores the profiles that are stored with the model.")
     private boolean ignoresModelProfiles;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public void run() {

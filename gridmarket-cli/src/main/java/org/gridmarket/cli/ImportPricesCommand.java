@@ -1,12 +1,14 @@
 package org.gridmarket.cli;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.ScenarioWriter;
 import org.gridmarket.scenario.TimedOperation;
@@ -16,10 +18,11 @@ import org.gridmarket.scenario.importer.PriceImporter;
 import org.gridmarket.scenario.importer.PriceSeries;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "prices", description = "Converts half-hourly prices to a scenario's supply.csv.", sortOptions = false)
+@Command(name = "prices", description = "Converts a price series to a scenario's supply.csv.", sortOptions = false)
 final class ImportPricesCommand implements Runnable {
     @Parameters(
             paramLabel = "FILE",
@@ -52,10 +55,19 @@ final class ImportPricesCommand implements Runnable {
             description = "The zone of settlement days and of times without an offset. Default: ${DEFAULT-VALUE}.")
     private ZoneId zone = ScenarioCalendar.ZONE;
 
+    @Option(
+            names = "--period-minutes",
+            paramLabel = "N",
+            description = "The time that one row covers. Default: inferred from the rows.")
+    private @Nullable Integer periodMinutes;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
+
     @Override
     public void run() {
         List<TimedOperation> publications = PriceImporter.buildSupply(
-                PriceSeries.read(file, columns, zone),
+                PriceSeries.read(file, columns, zone, periodMinutes == null ? null : Duration.ofMinutes(periodMinutes)),
                 Scenario.openPartial(directory),
                 priceDate,
                 ImportCommand::printNote);

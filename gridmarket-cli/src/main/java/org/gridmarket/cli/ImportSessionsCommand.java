@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.Scenario;
@@ -73,6 +74,9 @@ final class ImportSessionsCommand implements Runnable {
             paramLabel = "N",
             description = "Selects service levels and feeders. Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public void run() {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.scenario.Scenario;
@@ -18,6 +19,7 @@ import org.gridmarket.simulation.statistics.SummaryFormat;
 import org.gridmarket.simulation.virtual.Simulation;
 import org.gridmarket.simulation.virtual.SimulationOptions;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,6 +73,9 @@ final class SimulateCommand implements Callable<Integer> {
             names = "--audit",
             description = "Checks events, limits and money after every step, and exits with 1 on a violation.")
     private boolean audits;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public Integer call() throws IOException {

@@ -3,8 +3,10 @@ package org.gridmarket.cli;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.scenario.ScenarioValidator;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -16,6 +18,9 @@ final class ValidateCommand implements Callable<Integer> {
 
     private long errorCount;
     private long warningCount;
+
+    @Mixin
+    CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public Integer call() {

@@ -1,6 +1,7 @@
 package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioCommandsTest {
@@ -39,6 +41,33 @@ class ScenarioCommandsTest {
         assertThat(runWithOutput("import", "prices", prices.toString())).isZero();
 
         assertThat(Files.readString(directory.resolve("supply.csv"))).endsWith(",g1,2027-01-12T18:00:00Z,-4.50,3\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"dmy, comma, 2027-02-01, 1.5", "mdy, point, 2027-01-02, 1500"})
+    void optionsResolveAnAmbiguousDateAndNumber(
+            String dateOrder, String decimalMark, String expectedDate, String expectedKwh, @TempDir Path inputDirectory)
+            throws IOException {
+        Path file = Files.writeString(
+                inputDirectory.resolve("sessions.csv"),
+                "device_id;start;end;energy_kwh\na;01/02/2027 08:00;01/02/2027 20:00;1,500\n");
+
+        assertThat(runWithOutput(
+                        "import",
+                        "sessions",
+                        file.toString(),
+                        "--date-order",
+                        dateOrder,
+                        "--decimal-mark",
+                        decimalMark))
+                .isZero();
+
+        assertThat(Files.readString(directory.resolve("orders.csv"))).contains("," + expectedKwh + "," + expectedDate);
+        String output = "--output-directory=" + directory;
+        assertThat(runCommand(Main.EXIT_BAD_INPUT, "import", "sessions", file, output, "--date-order", dateOrder))
+                .contains("pass --decimal-mark");
+        assertThat(runCommand(Main.EXIT_BAD_INPUT, "import", "sessions", file, output))
+                .contains("pass --date-order");
     }
 
     @Test

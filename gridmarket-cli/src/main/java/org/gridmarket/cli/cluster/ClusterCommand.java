@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.cli.options.CsvOptions;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
@@ -94,6 +95,9 @@ public final class ClusterCommand {
                 paramLabel = "SCENARIO",
                 description = "The scenario directory. Optional when resuming.")
         private @Nullable Path scenarioDirectory;
+
+        @Mixin
+        CsvOptions csvOptions = new CsvOptions();
 
         @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes (default: 3).")
         private @Nullable Integer nodeCount;
@@ -219,6 +223,9 @@ public final class ClusterCommand {
     static final class Load extends ClusterAction {
         @Option(names = "--scenario", required = true, paramLabel = "SCENARIO", description = "The scenario directory.")
         private Path scenarioDirectory;
+
+        @Mixin
+        CsvOptions csvOptions = new CsvOptions();
 
         @Mixin
         private ClusterOption cluster;

@@ -208,6 +208,12 @@ public final class CsvTable implements AutoCloseable {
         return parseTime(column, getText(column));
     }
 
+    /** As {@link #getTime}, but a local time that occurs twice at a clock change is the later instant. */
+    public long getLaterTime(String column) {
+        getTime(column);
+        return timeParser.parseLater(getText(column));
+    }
+
     /** Returns the epoch milliseconds of a date and a time of day in separate columns. */
     public long getTime(String dateColumn, String timeColumn) {
         getDate(dateColumn);

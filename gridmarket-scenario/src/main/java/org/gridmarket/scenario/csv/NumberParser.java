@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.scenario.csv.CsvConventions.DecimalMark;
 
 /** Parses the numbers of one file, with a decimal point or comma and optional digit grouping. */
 final class NumberParser {
@@ -14,6 +15,7 @@ final class NumberParser {
     private static final Pattern GROUPING = Pattern.compile("[^-+0-9eE#]");
 
     private final boolean isCommaSeparated;
+    private final DecimalMark statedMark = CsvConventions.getDecimalMark();
     private final FileConvention<Character> decimalMark;
 
     NumberParser(CsvHeader header) {
@@ -38,12 +40,18 @@ final class NumberParser {
         }
         char mark = text.indexOf('.') < 0 && text.indexOf(',') < 0
                 ? '.'
-                : findDecimalMark(text)
-                        .orElseGet(
-                                () -> decimalMark.resolve(
-                                        "the number is ambiguous, because its"
-                                                + " separator can mark decimals or thousands; remove the separator or add a fourth decimal"));
+                : findDecimalMark(text).orElseGet(this::resolveDecimalMark);
         return GROUPING.matcher(text.replace(mark, '#')).replaceAll("").replace('#', '.');
+    }
+
+    private char resolveDecimalMark() {
+        return switch (statedMark) {
+            case POINT -> '.';
+            case COMMA -> ',';
+            case AUTO ->
+                decimalMark.resolve("the number is ambiguous, because its separator can mark decimals or"
+                        + " thousands; pass --decimal-mark point or --decimal-mark comma");
+        };
     }
 
     private static boolean isPlain(String text) {

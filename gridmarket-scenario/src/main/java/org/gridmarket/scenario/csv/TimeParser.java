@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.scenario.csv.CsvConventions.DateOrder;
 
 /** Parses the times of one file: ISO 8601, and the date spellings of spreadsheets. */
 final class TimeParser {
@@ -28,6 +29,7 @@ final class TimeParser {
     private static final String MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
 
     private final ZoneId zone;
+    private final DateOrder dateOrder = CsvConventions.getDateOrder();
     private final FileConvention<Boolean> isDayFirst;
 
     TimeParser(CsvHeader header, ZoneId zone) {
@@ -40,10 +42,15 @@ final class TimeParser {
         try {
             return matchesTemplate(text, SECONDS_TEMPLATE) || matchesTemplate(text, MILLIS_TEMPLATE)
                     ? parseCanonical(text)
-                    : parseGeneral(text);
+                    : parseGeneral(text).toInstant().toEpochMilli();
         } catch (DateTimeException | NumberFormatException exception) {
             throw new InvalidInputException(EXPECTED_FORMAT + " (" + exception.getMessage() + ")", exception);
         }
+    }
+
+    /** Returns the later instant of a local time that occurs twice. Requires that {@link #parse} accepts {@code text}. */
+    long parseLater(String text) {
+        return parseGeneral(text).withLaterOffsetAtOverlap().toInstant().toEpochMilli();
     }
 
     LocalDate toDate(long millis) {
@@ -57,16 +64,14 @@ final class TimeParser {
         return date.toEpochSecond(time, ZoneOffset.UTC) * 1000 + parseDigits(text, 20, text.length() - 1);
     }
 
-    private long parseGeneral(String text) {
+    private ZonedDateTime parseGeneral(String text) {
         Matcher match = FORMAT.matcher(text);
         if (!match.matches()) {
             throw new InvalidInputException(EXPECTED_FORMAT);
         }
         String offset = match.group("offset");
         ZoneId timeZone = offset == null ? zone : ZoneId.of(offset.toUpperCase(Locale.ROOT));
-        return ZonedDateTime.of(parseDate(match), parseTimeOfDay(match), timeZone)
-                .toInstant()
-                .toEpochMilli();
+        return ZonedDateTime.of(parseDate(match), parseTimeOfDay(match), timeZone);
     }
 
     private LocalDate parseDate(Matcher match) {
@@ -83,12 +88,18 @@ final class TimeParser {
                 && (!isNumeric(second)
                         || first.equals(second)
                         || match.group("separator").equals(".")
-                        || isDayFirst.resolve("the date is ambiguous, because the file does not show whether the day"
-                                + " or the month is first; " + EXPECTED_FORMAT));
+                        || resolveDayFirst());
         return LocalDate.of(
                 Integer.parseInt(third),
                 parseMonth(startsWithDay ? second : first),
                 Integer.parseInt(startsWithDay ? first : second));
+    }
+
+    private boolean resolveDayFirst() {
+        return dateOrder == DateOrder.AUTO
+                ? isDayFirst.resolve("the date is ambiguous, because the file does not show whether the day or the"
+                        + " month is first; pass --date-order dmy or --date-order mdy")
+                : dateOrder == DateOrder.DMY;
     }
 
     private static LocalTime parseTimeOfDay(Matcher match) {

@@ -108,8 +108,7 @@ public final class PriceImporter {
         for (long slotStart = startMillis; slotStart < endMillis; slotStart += slotMillis) {
             long timeMillis =
                     Math.max(startMillis, slotStart - slotStart % PUBLICATION_INTERVAL_MILLIS - MIN_LEAD_MILLIS);
-            Tranche tranche =
-                    new Tranche(findPrice(slotStart - slotStart % BaseLoad.PERIOD_MILLIS), root.importLimitWatts());
+            Tranche tranche = new Tranche(findPrice(slotStart), root.importLimitWatts());
             slotsByTime
                     .computeIfAbsent(timeMillis, key -> new ArrayList<>())
                     .add(new SlotSupply(slotStart, List.of(tranche)));
@@ -120,8 +119,8 @@ public final class PriceImporter {
     }
 
     /** Matches by local time of day, so that the evening peak stays in the evening across clock changes. */
-    private int findPrice(long periodStartMillis) {
-        ZonedDateTime localTime = prices.toLocalTime(periodStartMillis);
+    private int findPrice(long slotStartMillis) {
+        ZonedDateTime localTime = prices.toLocalTime(slotStartMillis);
         long dayIndex = ChronoUnit.DAYS.between(startDate, localTime.toLocalDate());
         long wholeDayCount = ChronoUnit.DAYS.between(
                 priceDate, prices.toLocalTime(prices.getEndMillis()).toLocalDate());
@@ -129,7 +128,7 @@ public final class PriceImporter {
             hasRepeatedPrices = true;
             dayIndex = Math.floorMod(dayIndex, wholeDayCount);
         }
-        return prices.getPrice(toPriceMillis(localTime, dayIndex));
+        return prices.computeMeanPrice(toPriceMillis(localTime, dayIndex), slotMillis);
     }
 
     private long toPriceMillis(ZonedDateTime localTime, long dayIndex) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.scenario.TestFiles.toMillis;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +29,7 @@ import org.gridmarket.scenario.generator.ScenarioCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PriceImportTest {
@@ -86,9 +90,89 @@ class PriceImportTest {
                 .endsWith(42_385);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 20650, 21250", "15, 6850, 7050", "20, 5133, 5267", "60, 1700, 1700", "240, 400, 400"})
+    void averagesPeriodsOfAnyLengthOverEachSlot(int periodMinutes, int expectedFirstPrice, int expectedSecondPrice) {
+        Path file = writeRows(formatLocalRows("2027-01-12", periodMinutes, 1440 / periodMinutes));
+
+        assertThat(importPrices(file, "2027-01-12", null))
+                .containsEntry(toMillis("2027-01-12T17:00:00Z"), expectedFirstPrice)
+                .containsEntry(toMillis("2027-01-12T17:30:00Z"), expectedSecondPrice);
+    }
+
+    @Test
+    void readsAFileThatChangesFromHoursToQuarterHours() {
+        List<String> rows = formatLocalRows("2027-01-12", 60, 24);
+        rows.addAll(formatLocalRows("2027-01-13", 15, 96));
+
+        assertThat(importPrices(writeRows(rows), "2027-01-12", null).values()).endsWith(2300, 2300, 50, 250);
+    }
+
+    @Test
+    void readsDailyPricesAcrossAClockChange() {
+        Path file = writeRows(List.of("2024-10-26,1", "2024-10-27,2", "2024-10-28,3"));
+
+        assertThat(importPrices(file, "2024-10-27", null).values()).hasSize(50).containsOnly(200);
+    }
+
+    @Test
+    void rejectsAMissingRow() {
+        List<String> rows = formatLocalRows("2027-01-12", 30, 48);
+        rows.remove(35);
+
+        assertThatThrownBy(() -> importPrices(writeRows(rows), "2027-01-12", null))
+                .hasMessageContaining("no price for 2027-01-12T17:30:00Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolvesTheRepeatedLocalHourByRowOrder(boolean isNewestFirst) {
+        List<String> rows = formatLocalRows("2024-10-27", 30, 50);
+
+        if (isNewestFirst) {
+            Collections.reverse(rows);
+        }
+
+        assertThat(importPrices(writeRows(rows), "2024-10-27", null).values())
+                .startsWith(0, 100, 200, 300, 400, 500, 600)
+                .endsWith(4900);
+    }
+
+    @Test
+    void rejectsARepeatedLocalHourThatIsSortedAsText() {
+        Path file = writeRows(
+                formatLocalRows("2024-10-27", 30, 50).stream().sorted().toList());
+
+        assertThatThrownBy(() -> readSeries(file)).hasMessageContainingAll("row 7", "occurs twice in Europe/London");
+    }
+
+    @Test
+    void infersTheLengthOfNumberedPeriodsUnlessItIsAmbiguous() {
+        long startMillis = toMillis("2027-01-12T05:00:00Z");
+        assertThat(importPrices(writeDay("2027-01-12", 96), "2027-01-12", null)).containsEntry(startMillis, 2150);
+
+        Path file = writeDay("2027-01-12", 24);
+        assertThatThrownBy(() -> readSeries(file)).hasMessageContaining("--period-minutes 60");
+        assertThat(PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE, Duration.ofHours(1))
+                        .computeMeanPrice(startMillis, BaseLoad.PERIOD_MILLIS))
+                .isEqualTo(600);
+    }
+
+    /** Returns rows in local time from midnight, in which each price in pounds is the row's index. */
+    private static List<String> formatLocalRows(String date, long periodMinutes, int rowCount) {
+        ZonedDateTime midnight = LocalDate.parse(date).atStartOfDay(ScenarioCalendar.ZONE);
+        return IntStream.range(0, rowCount)
+                .mapToObj(index -> midnight.plusMinutes(index * periodMinutes).toLocalDateTime() + "," + index)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private Path writeRows(List<String> rows) {
+        return TestFiles.writeFile(directory, "prices.csv", "start,price\n" + String.join("\n", rows));
+    }
+
     private static List<Integer> sortPrices(PriceSeries series, String start) {
         return LongStream.iterate(toMillis(start), series::coversTime, millis -> millis + BaseLoad.PERIOD_MILLIS)
-                .mapToObj(series::getPrice)
+                .mapToObj(millis -> series.computeMeanPrice(millis, BaseLoad.PERIOD_MILLIS))
                 .sorted()
                 .toList();
     }
@@ -102,7 +186,7 @@ class PriceImportTest {
     }
 
     private static PriceSeries readSeries(Path file) {
-        return PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE);
+        return PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE, null);
     }
 
     /** Returns the price by slot for a scenario of 50 half hours from local midnight. */
