@@ -115,6 +115,22 @@ public final class Boundary {
         return (rows.get(row, Row.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
+    /** Returns whether sold and queued power exceed the limit of an ancestor. */
+    public boolean isAncestorBinding(int row) {
+        return getRentLevel(row) == Summary.RENT_LEVEL_COUNT - 1;
+    }
+
+    /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
+    public boolean allowsRelief(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
+        return isOpen(row)
+                && isOpen(oppositeRow)
+                && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
+                && recoveryPhase == RecoveryPhase.NONE
+                && !capacity.hasExcess();
+    }
+
     /** Returns the exposure up to which the market may sell or grant. */
     public long getTradingLimit(int row) {
         return Math.min(rows.get(row, Row.GRANTED_LIMIT), rows.get(row, Row.CAPACITY));
@@ -196,7 +212,11 @@ public final class Boundary {
 
     /** Returns the allowance above both the recall limit and {@code exposure} to the parent. */
     public void releaseUnused(int row, long exposure) {
-        long keptWatts = Math.max(getRecallLimit(row), exposure);
+        releaseDownTo(row, Math.max(getRecallLimit(row), exposure));
+    }
+
+    /** Returns the allowance above {@code keptWatts}, which must cover the exposure, to the parent. */
+    public void releaseDownTo(int row, long keptWatts) {
         long releasedWatts = getAllowance(row) - keptWatts;
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);

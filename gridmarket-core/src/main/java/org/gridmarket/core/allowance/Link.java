@@ -47,6 +47,9 @@ public final class Link {
     private EnergyPrices prices = EnergyPrices.EMPTY;
 
     private long pricesChangeVersion;
+    private ReliefMessage outgoingRelief = ReliefMessage.EMPTY;
+    private ReliefMessage incomingRelief = ReliefMessage.EMPTY;
+    private long reliefChangeVersion;
     private long lastChangeVersion = 1;
     private long sentVersion;
     private long acknowledgedVersion;
@@ -163,6 +166,31 @@ public final class Link {
         setPrices(parentLink.prices);
     }
 
+    public ReliefMessage getIncomingRelief() {
+        return incomingRelief;
+    }
+
+    public ReliefMessage getOutgoingRelief() {
+        return outgoingRelief;
+    }
+
+    public void setOutgoingRelief(ReliefMessage relief) {
+        if (!outgoingRelief.equals(relief)) {
+            outgoingRelief = relief;
+            reliefChangeVersion = markChanged();
+        }
+    }
+
+    /** Sends a changed relief message without waiting for a tick. The first update and a recovery are left to ticks. */
+    public void flushRelief(BiConsumer<String, Update> network) {
+        if (reliefChangeVersion > sentVersion
+                && hasSent()
+                && recovery.phase == RecoveryPhase.NONE
+                && !isPeerRecovering()) {
+            flush(network);
+        }
+    }
+
     private void markRowChanged(int row) {
         changeVersions.setLong(row, 0, markChanged());
         changedRows.set(row);
@@ -222,6 +250,7 @@ public final class Link {
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
         update.prices = pricesChangeVersion > acknowledgedVersion ? prices : null;
+        update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
         update.rows = copyUnacknowledgedRows();
         recovery.amendUpdate(update);
         return update;
@@ -260,6 +289,7 @@ public final class Link {
         incomingHeader = update.header;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
         prices = Objects.requireNonNullElse(update.prices, prices);
+        incomingRelief = Objects.requireNonNullElse(update.relief, incomingRelief);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
         // Recovery changes totals without a row, so the rows that follow it count as changed.
@@ -269,6 +299,7 @@ public final class Link {
                 markRowChanged(row);
             }
             setOutgoingForecast(outgoingForecast);
+            reliefChangeVersion = reliefChangeVersion > 0 ? markChanged() : 0;
             pricesChangeVersion = pricesChangeVersion > 0 ? markChanged() : 0;
         }
 
@@ -349,5 +380,10 @@ public final class Link {
         echoedMillis = codec.transfer(echoedMillis);
         peerStartSecond = codec.transfer(peerStartSecond);
         recovery.transfer(codec);
+        if (codec.getVersion() > 1) {
+            outgoingRelief = outgoingRelief.transfer(codec);
+            incomingRelief = incomingRelief.transfer(codec);
+            reliefChangeVersion = codec.transfer(reliefChangeVersion);
+        }
     }
 }

@@ -29,6 +29,9 @@ public final class Update {
     @Nullable
     EnergyPrices prices;
 
+    @Nullable
+    ReliefMessage relief;
+
     /** For each row, its index followed by its columns. */
     int[] rows = new int[0];
 
@@ -54,6 +57,10 @@ public final class Update {
         return forecast != null;
     }
 
+    public boolean hasRelief() {
+        return relief != null;
+    }
+
     private void transfer(Codec codec) {
         version = codec.transfer(version);
         acknowledgedVersion = codec.transfer(acknowledgedVersion);
@@ -71,5 +78,8 @@ public final class Update {
             prices = Objects.requireNonNullElse(prices, EnergyPrices.EMPTY).transfer(codec);
         }
         rows = codec.transferDeltas(rows);
+        if (codec.getVersion() > 1 && codec.transfer(relief != null)) {
+            relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).transfer(codec);
+        }
     }
 }

@@ -88,6 +88,12 @@ final class Book {
         return horizon.countSlotsBefore(orders.getDeadline(order));
     }
 
+    /** Returns whether the order's window covers all of {@code slot} that can still be traded. */
+    boolean coversRestOfSlot(int order, int slot) {
+        return orders.getEarliestStart(order) <= Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond())
+                && orders.getDeadline(order) >= horizon.getEndSecond(slot);
+    }
+
     OrderStatus getStatus(int order) {
         if (orders.isCancelled(order)) {
             return OrderStatus.CANCELLED;

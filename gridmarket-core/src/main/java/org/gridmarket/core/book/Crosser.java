@@ -61,7 +61,7 @@ final class Crosser {
     private long computeImportChange(int order, int slot, long start) {
         long releasedWatts = orders.isReleasePending(order) ? computeReleasedWatts(order, start) : 0;
         return orders.getDirection(order).getSign()
-                * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot, start));
+                * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot));
     }
 
     private long computeReleasedWatts(int order, long start) {
@@ -73,21 +73,16 @@ final class Crosser {
                 : 0;
     }
 
-    private long computeAddedWatts(int order, int slot, long start) {
-        long end = horizon.getEndSecond(slot);
+    private long computeAddedWatts(int order, int slot) {
         if (!orders.isQueued(order)
-                || orders.getEarliestStart(order) > start
-                || orders.getDeadline(order) < end
+                || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(Horizon.toRow(slot, orders.getDirection(order)))
                         > orders.getMaxCost(order)) {
             return 0;
         }
         book.readSchedule(order);
-        if (schedule.isFull() || schedule.getPeakWatts(start, end) > schedule.getReliefWatts(start)) {
-            return 0;
-        }
         book.workspace.homeBookings.load(book, order);
-        return matcher.computeRequestedWatts(order, slot);
+        return matcher.computeCrossableWatts(order, slot);
     }
 
     private void execute(int order, int slot, long start, int importWatts) {

@@ -27,6 +27,7 @@ final class CurveBuilder {
     private final OrderTable orders;
     private final Horizon horizon;
     private final Matcher matcher;
+    private final ReliefQuoter reliefQuoter;
     private final QueuedDemand demand;
     private final Curve curve;
 
@@ -35,9 +36,10 @@ final class CurveBuilder {
 
     private boolean reviewing;
 
-    CurveBuilder(Book book, Matcher matcher) {
+    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter) {
         this.book = book;
         this.matcher = matcher;
+        this.reliefQuoter = reliefQuoter;
         orders = book.orders;
         horizon = book.horizon;
         demand = book.workspace.queuedDemand;
@@ -91,6 +93,7 @@ final class CurveBuilder {
             }
         }
         book.changedRows.clear();
+        reliefQuoter.invalidateQuotes();
         reviewing = false;
     }
 
@@ -267,6 +270,7 @@ final class CurveBuilder {
         }
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
+        reliefQuoter.setExcessWatts(row, curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row));
         for (int rentLevel = RentLadder.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));

@@ -12,7 +12,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -29,6 +29,8 @@ public final class Feeder implements Allocator {
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
     private final Crosser crosser;
+    private final ReliefQuoter reliefQuoter;
+    private final ReliefTrader reliefTrader;
     private final Curtailer curtailer;
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
@@ -57,7 +59,9 @@ public final class Feeder implements Allocator {
         queueServer = new QueueServer(book, trader, matcher, releaser, closer);
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
-        curveBuilder = new CurveBuilder(book, matcher);
+        reliefQuoter = new ReliefQuoter(book, matcher);
+        reliefTrader = new ReliefTrader(book, trader, closer, reliefQuoter, this::requestCurvesNow);
+        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
@@ -85,6 +89,10 @@ public final class Feeder implements Allocator {
 
     public Enrolment getEnrolment() {
         return enrolment;
+    }
+
+    public ReliefExecutor getReliefExecutor() {
+        return reliefTrader;
     }
 
     public BookQueries getQueries() {
@@ -132,12 +140,12 @@ public final class Feeder implements Allocator {
 
     private void recordBoundaryChange(int row) {
         if (book.offers.isReopening(row)) {
-            boolean rationed = book.boundary.getRentLevel(row) == RentLadder.TOP_LEVEL;
-            queueTimer.request(rationed ? Urgency.ELEVATED : Urgency.PROMPT);
+            queueTimer.request(book.boundary.isAncestorBinding(row) ? Urgency.ELEVATED : Urgency.PROMPT);
         }
         curtailer.checkRow(row);
 
         book.markRowChanged(row);
+        reliefQuoter.updateCongestion(row);
         if (curveBuilder.hasNewLimit(row)) {
             curveTimer.request(Urgency.PROMPT);
         }
@@ -205,6 +213,7 @@ public final class Feeder implements Allocator {
         book.offers.closeSlot();
         book.closeSlot();
         curveBuilder.closeSlot();
+        reliefQuoter.closeSlot();
         releaser.retryAll();
     }
 
@@ -296,5 +305,8 @@ public final class Feeder implements Allocator {
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
         hasClosedSlot = codec.transfer(hasClosedSlot);
+        if (codec.getVersion() > 1) {
+            reliefTrader.transfer(codec);
+        }
     }
 }

@@ -274,6 +274,18 @@ final class Matcher {
         return Math.max(0, Math.min(completeWatts - heldWatts, homeBookings.getMaxWatts(slot) - lowestWatts));
     }
 
+    /**
+     * Returns the {@linkplain #computeRequestedWatts requested power} that the order can add as one fill over the rest of {@code
+     * slot}, which its window must cover.
+     */
+    long computeCrossableWatts(int order, int slot) {
+        long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        return schedule.isFull()
+                        || schedule.getPeakWatts(start, horizon.getEndSecond(slot)) > schedule.getReliefWatts(start)
+                ? 0
+                : computeRequestedWatts(order, slot);
+    }
+
     /** Returns the order's lowest power in a segment of {@code [start, end)} that is long enough for a request. */
     private int findLowestWatts(int slot, long start, long end, int peakWatts) {
         splitAtFills(slot, start, end);

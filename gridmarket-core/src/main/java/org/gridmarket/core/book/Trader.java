@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -146,8 +147,7 @@ final class Trader {
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
 
         Direction direction = orders.getDirection(order);
-        int watts = newWatts - schedule.getWatts(fill);
-        int energyWh = (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);
+        int energyWh = computeChangeWh(fill, newWatts);
         int importWh = direction.getSign() * energyWh;
         long[] rentsBefore = book.workspace.output.acceptsPostings() ? book.ledger.copyRents(slot) : null;
 
@@ -160,30 +160,78 @@ final class Trader {
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postRent(slot, book.boundary.getDepth(), amount - value);
         if (rentsBefore != null) {
-            emitPosting(order, slot, importWh, amount, rentsBefore);
+            emitPosting(
+                    order,
+                    slot,
+                    importWh,
+                    book.boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT)),
+                    amount,
+                    rentsBefore,
+                    false);
         }
 
-        event.addChange(
-                kind, schedule.getStart(fill), schedule.getEnd(fill), direction.getSign() * watts, importWh, amount);
+        updateFill(order, slot, fill, newWatts, kind, amount);
+    }
+
+    /**
+     * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}, or curtails them if negative.
+     * The lot's other side cancels the flow, so the trade moves no price. The caller checks the headroom.
+     *
+     * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
+     */
+    void tradeRelief(int order, int congestedRow, int watts, ReliefLot lot, int depth) {
+        int slot = Horizon.toSlot(congestedRow);
+        long startSecond = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        int fill = schedule.findOrInsert(startSecond, (int) (horizon.getEndSecond(slot) - startSecond), true);
+        int newWatts = schedule.getWatts(fill) + watts;
+        int energyWh = computeChangeWh(fill, newWatts);
+        int importWh = orders.getDirection(order).getSign() * energyWh;
+        long value = (long) importWh * Horizon.toDirection(congestedRow).getSign() * lot.cost();
+        long amount =
+                watts > 0 ? Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh) : value;
+        long energyAmount = (long) importWh * lot.energyPrice();
+        long[] rentsBefore = book.workspace.output.acceptsPostings() ? book.ledger.copyRents(slot) : null;
+        book.ledger.postDevice(slot, orders.getDirection(order), amount);
+        book.ledger.postSupply(slot, energyAmount);
+        book.ledger.postRent(slot, depth, value - energyAmount);
+        book.ledger.postRent(slot, book.boundary.getDepth(), amount - value);
+        if (rentsBefore != null) {
+            emitPosting(order, slot, importWh, lot.energyPrice(), amount, rentsBefore, true);
+        }
+        updateFill(order, slot, fill, newWatts, watts > 0 ? FillKind.FILL : FillKind.CURTAILMENT, amount);
+        orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
+    }
+
+    private int computeChangeWh(int fill, int newWatts) {
+        return (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);
+    }
+
+    /** Records a posted trade of {@code amount} in the event, the schedule and the position. */
+    private void updateFill(int order, int slot, int fill, int newWatts, FillKind kind, long amount) {
+        int sign = orders.getDirection(order).getSign();
+        int watts = newWatts - schedule.getWatts(fill);
+        int energyWh = computeChangeWh(fill, newWatts);
+        event.addChange(kind, schedule.getStart(fill), schedule.getEnd(fill), sign * watts, sign * energyWh, amount);
         orders.addFilledWh(order, energyWh);
         boolean givesRelief = schedule.givesRelief(fill);
         int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
         schedule.update(
                 fill,
                 newWatts,
-                schedule.getAmount(fill) + (kind == FillKind.FILL ? amount : -schedule.prorateAmount(fill, -energyWh)));
+                schedule.getAmount(fill)
+                        + (kind == FillKind.RELEASE ? -schedule.prorateAmount(fill, -energyWh) : amount));
         movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);
         if (watts < 0) {
             wakeSiblings(order, slot);
         }
     }
 
-    private void emitPosting(int order, int slot, int importWh, long amount, long[] rentsBefore) {
+    private void emitPosting(
+            int order, int slot, int importWh, int energyPrice, long amount, long[] rentsBefore, boolean relief) {
         long[] rents = book.ledger.copyRents(slot);
         List<Long> rentByDepth = IntStream.range(0, rents.length)
                 .mapToObj(depth -> rents[depth] - rentsBefore[depth])
                 .toList();
-        int energyPrice = book.boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
         book.workspace.output.onPosting(new Posting(
                 book.feederId,
                 horizon.getStartMillis(slot),
@@ -191,7 +239,8 @@ final class Trader {
                 importWh,
                 energyPrice,
                 amount,
-                rentByDepth));
+                rentByDepth,
+                relief));
     }
 
     private void movePosition(int order, int slot, int watts, boolean givesRelief) {

@@ -11,6 +11,7 @@ public final class Workspace {
     // Lower budgets leave freed headroom idle in a herd; see journal/queue-scans.md.
     private static final int CURVE_UNITS_PER_MARKET_AND_SECOND = 200;
     private static final int QUEUE_UNITS_PER_MARKET_AND_SECOND = 320;
+    private static final int RELIEF_UNITS_PER_MARKET_AND_SECOND = 320;
 
     final BookOutput output;
     final EventBuffer event;
@@ -30,6 +31,7 @@ public final class Workspace {
     final RankedOrders rankedOrders = new RankedOrders();
     final ScanBudget curveBudget = new ScanBudget(CURVE_UNITS_PER_MARKET_AND_SECOND);
     final ScanBudget queueBudget = new ScanBudget(QUEUE_UNITS_PER_MARKET_AND_SECOND);
+    final ScanBudget reliefBudget = new ScanBudget(RELIEF_UNITS_PER_MARKET_AND_SECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
@@ -43,10 +45,14 @@ public final class Workspace {
     public void renewBudgets(int marketCount, long elapsedMillis) {
         curveBudget.renew(marketCount, elapsedMillis);
         queueBudget.renew(marketCount, elapsedMillis);
+        reliefBudget.renew(marketCount, elapsedMillis);
     }
 
     public void transfer(Codec codec) {
         curveBudget.transfer(codec);
         queueBudget.transfer(codec);
+        if (codec.getVersion() > 1) {
+            reliefBudget.transfer(codec);
+        }
     }
 }

@@ -12,11 +12,13 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -33,6 +35,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final ScarcityOutlook outlook;
     private final CurveSums sums;
+    private final ReliefRouter relief;
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
 
@@ -58,6 +61,7 @@ public final class Clearing implements Allocator {
         outlook = new ScarcityOutlook(boundary);
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
+        relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
 
@@ -76,6 +80,22 @@ public final class Clearing implements Allocator {
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
         signals = new SignalWriter(boundary, quotes, outlook, children, sums, escrow, deadlocks);
+    }
+
+    Child[] getChildren() {
+        return children;
+    }
+
+    Child getChild(String childId) {
+        return Objects.requireNonNull(childrenById.get(childId));
+    }
+
+    Escrow getEscrow() {
+        return escrow;
+    }
+
+    public ReliefExecutor getReliefExecutor() {
+        return relief;
     }
 
     public List<String> listChildIds() {
@@ -111,9 +131,13 @@ public final class Clearing implements Allocator {
     }
 
     public void receiveSummary(Link link, Update update) {
-        Child child = Objects.requireNonNull(childrenById.get(link.getPeerId()));
+        Child child = getChild(link.getPeerId());
+        List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();
         RowChange change = new RowChange(child);
         link.receive(update, change::removeOldRow, change::addNewRow);
+        if (!oldReliefQuotes.equals(link.getIncomingRelief().quotes())) {
+            relief.getQuotes().updateChild(child);
+        }
 
         headerChanged = true;
         forecastChanged |= update.hasForecast();
@@ -225,6 +249,19 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
+        if (!relief.isLocked(row)) {
+            summaries.releaseRecalled(row, sum);
+        }
+    }
+
+    private void clearRow(int row) {
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.isLocked(row));
+    }
+
+    private void grantRow(int row) {
+        if (!relief.isLocked(row)) {
+            signals.grantRow(row);
+        }
     }
 
     @Override
@@ -235,7 +272,7 @@ public final class Clearing implements Allocator {
             }
         }
         if (hasAllForecasts()) {
-            schedule.runRequests(row -> signals.clearRow(row, schedule.needsGrants(row)), signals::grantRow);
+            schedule.runRequests(this::clearRow, this::grantRow);
         }
         long[] outlookFields = outlook.computeSignalHeader();
         for (Child child : children) {
@@ -287,5 +324,8 @@ public final class Clearing implements Allocator {
         headerChanged = codec.transfer(headerChanged);
         reviewing = codec.transfer(reviewing);
         forecastChanged = codec.transfer(forecastChanged);
+        if (codec.getVersion() > 1) {
+            relief.transfer(codec);
+        }
     }
 }

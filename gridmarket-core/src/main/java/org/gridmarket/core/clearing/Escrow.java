@@ -1,5 +1,7 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
+import java.util.Map;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -62,6 +64,14 @@ final class Escrow {
             commitGrants(row, safeLimit);
         }
         return belowTarget;
+    }
+
+    /** Grants {@code wattsByChild} whatever the targets. The total must be free within the safe limit. */
+    void grantWatts(int row, Map<Child, Long> wattsByChild) {
+        Arrays.setAll(
+                allowances,
+                index -> children[index].getAllowance(row) + wattsByChild.getOrDefault(children[index], 0L));
+        commitGrants(row, boundary.getSafeLimit(row));
     }
 
     private void commitGrants(int row, long safeLimit) {

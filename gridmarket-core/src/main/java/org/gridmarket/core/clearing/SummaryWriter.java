@@ -24,7 +24,7 @@ final class SummaryWriter {
         horizon = boundary.getHorizon();
     }
 
-    /** Caps {@code sum}, writes it if {@code exact} or past the deadband, and releases recalled allowance. */
+    /** Caps {@code sum}, and writes it if {@code exact} or past the deadband. */
     void writeRow(int row, Curve sum, boolean exact) {
         sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
         capFloor(row, sum);
@@ -37,6 +37,10 @@ final class SummaryWriter {
             TargetPlanner.collectQueues(children, row, sum);
             sum.writeSummary(boundary.getLink(), row);
         }
+    }
+
+    /** Releases the recalled allowance that no child holds. {@code sum} must be capped. */
+    void releaseRecalled(int row, Curve sum) {
         if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
             boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), sum.get(Summary.FLOOR)));
         }

@@ -66,6 +66,7 @@ public final class MarketParameters {
     public MarketParameters toFirstCome() {
         return withValues(Map.of(
                 Parameter.MAX_CURVE_RENT.getKey(), 0L,
+                Parameter.MAX_RELIEF_RENT.getKey(), 0L,
                 Parameter.EXPECTED_RENT.getKey(), 0L,
                 Parameter.GOLD_OPEN_PERMILLE.getKey(), 1000L,
                 Parameter.SILVER_OPEN_PERMILLE.getKey(), 1000L,

@@ -15,8 +15,13 @@ public enum Parameter {
     PRICE_CAP(600_000, 0, Limits.MAX_PRICE),
     /** The price below which export rent is cut. */
     PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
-    /** The rent at full utilisation, where rank takes over from price. 49 is the least at which all eight levels differ. */
-    MAX_CURVE_RENT(49, 0, Limits.MAX_PRICE),
+    /**
+     * A surcharge on every trade that rises from 70% utilisation to this value. It is off because it serves no more energy,
+     * and charges where nothing binds. Turn it on to steer devices that react to quotes; see journal/congestion-rent.md.
+     */
+    MAX_CURVE_RENT(0, 0, Limits.MAX_PRICE),
+    /** The most that relief may cost above the energy price, or below it under export congestion. 0 trades no relief. */
+    MAX_RELIEF_RENT(50_000, 0, Limits.MAX_PRICE),
     /** What an order adds to the price of a slot that was lately short when it chooses slots. It is never charged. */
     EXPECTED_RENT(20_000, 0, Limits.MAX_PRICE),
     /** The share of an allowance that each level may book at the full lead time. */

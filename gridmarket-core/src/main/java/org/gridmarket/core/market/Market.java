@@ -24,6 +24,7 @@ import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
+import org.gridmarket.core.relief.ReliefCoordinator;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Market {
     private final Supply supply;
     private final QuoteHistory quotes;
     private final Allocator allocator;
+    private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
 
     private boolean open;
@@ -71,6 +73,12 @@ final class Market {
         allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace)
                 : new Clearing(boundary, quotes, network);
+        relief = new ReliefCoordinator(
+                boundary,
+                allocator,
+                allocator instanceof Feeder feeder
+                        ? feeder.getReliefExecutor()
+                        : ((Clearing) allocator).getReliefExecutor());
     }
 
     NetworkNode getNode() {
@@ -211,6 +219,9 @@ final class Market {
     /** Receives {@code update} on one of this market's links. A signal passes on to the children at once. */
     void receive(Link link, Update update) {
         prepareForChange();
+        if (open && update.hasRelief()) {
+            context.scheduleRelief(this);
+        }
         if (link != boundary.getLink()) {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
@@ -218,6 +229,9 @@ final class Market {
         allocator.invalidateAll(boundary.receive(update, this::applyPriceChange));
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
+        }
+        if (open && relief.hasOutdatedQuotes()) {
+            context.scheduleRelief(this);
         }
     }
 
@@ -283,6 +297,9 @@ final class Market {
         saveForSnapshot();
         allocator.allocate();
         quotes.record();
+        if (relief.startTick()) {
+            context.scheduleRelief(this);
+        }
         Capacity capacity = boundary.getCapacity();
         boolean busy = capacity.hasExcess()
                 || isRecovering()
@@ -290,6 +307,16 @@ final class Market {
                 || !(boundary.isRoot() || boundary.getLink().isIdle());
         wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
+    }
+
+    void advanceRelief() {
+        saveForSnapshot();
+        if (relief.advanceRounds()) {
+            wake();
+        }
+        if (!boundary.isRoot()) {
+            boundary.getLink().flushRelief(network);
+        }
     }
 
     /** Does a feeder's own work of a tick early. The next tick sends the summary and records the quote. */
@@ -328,5 +355,8 @@ final class Market {
         wakeMillis = codec.transfer(wakeMillis);
         nextScanMillis = codec.transfer(nextScanMillis);
         nextReviewMillis = codec.transfer(nextReviewMillis);
+        if (codec.getVersion() > 1) {
+            relief.transfer(codec);
+        }
     }
 }

@@ -89,6 +89,7 @@ public final class MarketShard {
     public void tick() {
 
         priceRound.runTick();
+        context.runScheduledRelief();
     }
 
     /**
@@ -148,6 +149,7 @@ public final class MarketShard {
                 market.receive(link, Update.decode(message.payload()));
             }
         }
+        context.runScheduledRelief();
     }
 
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */

@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.gridmarket.core.allowance.Update;
@@ -15,6 +16,9 @@ final class ShardContext {
     final Workspace workspace;
 
     private final ShardOutput output;
+    /** The markets with relief work. It is empty between inputs. */
+    private final ObjectLinkedOpenHashSet<Market> reliefQueue = new ObjectLinkedOpenHashSet<>();
+
     private Codec writer = Codec.createWriter();
     private Consumer<ByteBuffer> snapshotSink = chunk -> {};
 
@@ -25,6 +29,17 @@ final class ShardContext {
 
     void send(String senderId, String recipientId, Update update) {
         output.onMessage(new MarketMessage(senderId, recipientId, update.encode(writer)));
+    }
+
+    void scheduleRelief(Market market) {
+        reliefQueue.add(market);
+    }
+
+    /** Must end each input that can schedule relief. A round between markets of this shard completes within the call. */
+    void runScheduledRelief() {
+        while (!reliefQueue.isEmpty()) {
+            reliefQueue.removeFirst().advanceRelief();
+        }
     }
 
     /** Writes the header of a snapshot to {@code sink}, which also receives the markets. */

@@ -17,13 +17,18 @@ public final class RentLadder {
 
     private RentLadder() {}
 
-    /** Returns the rent of {@code level}, cut so that the price stays inside the operator's caps. */
+    /** Returns the {@linkplain #capRent capped} rent of {@code level}. */
     public static int computeRent(Boundary boundary, int row, int level) {
         if (level == 0) {
             return 0;
         }
+        long topRent = boundary.getHorizon().getRules().get(Parameter.MAX_CURVE_RENT);
+        return capRent(boundary, row, topRent * level * level / (TOP_LEVEL * TOP_LEVEL));
+    }
+
+    /** Returns {@code rent}, cut so that the price stays inside the operator's caps. */
+    public static int capRent(Boundary boundary, int row, long rent) {
         Rules rules = boundary.getHorizon().getRules();
-        long rent = (long) rules.get(Parameter.MAX_CURVE_RENT) * level * level / (TOP_LEVEL * TOP_LEVEL);
         int energyPrice = boundary.getEnergyPrice(row);
         int maxRent = Horizon.toDirection(row) == Direction.IMPORT
                 ? rules.get(Parameter.PRICE_CAP) - energyPrice

@@ -11,6 +11,7 @@ import org.gridmarket.core.order.Side;
  * @param deviceAmount positive when the device pays; it posts to {@code charged} for a buy order, and negated to {@code
  *     paidToDevices} for a sell order
  * @param rentByDepth the rent of each market on the path, from the root (index 0) to the feeder
+ * @param relief whether the change is one side of a relief trade, whose other side cancels its flow
  */
 public record Posting(
         String feederId,
@@ -19,4 +20,5 @@ public record Posting(
         long energyWh,
         int energyPrice,
         long deviceAmount,
-        List<Long> rentByDepth) {}
+        List<Long> rentByDepth,
+        boolean relief) {}

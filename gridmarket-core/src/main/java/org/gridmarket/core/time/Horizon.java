@@ -62,6 +62,17 @@ public final class Horizon {
         return row ^ 1;
     }
 
+    /** Returns an identifier of {@code row} that is equal in all markets, and does not change when a slot closes. */
+    public long toRowId(int row) {
+        return startSecond / slotSeconds * ROWS_PER_SLOT + row;
+    }
+
+    /** Returns the row of {@code rowId}, or -1 if it lies outside the window or can no longer be traded. */
+    public int findTradingRow(long rowId) {
+        long row = rowId - toRowId(0);
+        return row >= getFirstTradingRow() && row < getRowCount() ? (int) row : -1;
+    }
+
     public Rules getRules() {
         return rules;
     }

@@ -96,7 +96,8 @@ class PlantedFaultTest implements ShardOutput {
                 posting.energyWh(),
                 posting.energyPrice(),
                 posting.deviceAmount(),
-                List.of(posting.rentByDepth().get(0) + 1, posting.rentByDepth().get(1) - 1));
+                List.of(posting.rentByDepth().get(0) + 1, posting.rentByDepth().get(1) - 1),
+                posting.relief());
         assertThat(listFailedChecks()).containsExactly(Check.MONEY);
     }
 

@@ -1,0 +1,26 @@
+package org.gridmarket.core.allowance;
+
+import java.util.List;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * A parent's request for one step of a relief round, or the child's response with the same {@code sequence}.
+ *
+ * @param depth the depth of the market whose limit binds, which runs the round
+ * @param lots the most to execute in a request, and what was executed in a response
+ */
+public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
+    public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
+
+    public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
+        return new ReliefCall(sequence, newStep, depth, newLots);
+    }
+
+    public ReliefCall transfer(Codec codec) {
+        return new ReliefCall(
+                codec.transfer(sequence),
+                ReliefStep.values()[codec.transfer(step.ordinal())],
+                codec.transfer(depth),
+                ReliefLot.transferLots(codec, lots));
+    }
+}

@@ -1,0 +1,25 @@
+package org.gridmarket.core.allowance;
+
+import java.util.List;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * What one end of a {@link Link} tells the other about relief. It lists only rows with both congestion and an offer.
+ *
+ * @param quotes from a child, its offers and bids
+ * @param offeredRowIds from a parent, the rows in which relief is offered behind a binding limit, and so bids are needed
+ */
+public record ReliefMessage(ReliefCall call, List<ReliefQuote> quotes, List<Long> offeredRowIds) {
+    static final ReliefMessage EMPTY = new ReliefMessage(ReliefCall.NONE, List.of(), List.of());
+
+    public ReliefMessage withCall(ReliefCall newCall) {
+        return new ReliefMessage(newCall, quotes, offeredRowIds);
+    }
+
+    ReliefMessage transfer(Codec codec) {
+        return new ReliefMessage(
+                call.transfer(codec),
+                ReliefQuote.transferQuotes(codec, quotes),
+                codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId)));
+    }
+}

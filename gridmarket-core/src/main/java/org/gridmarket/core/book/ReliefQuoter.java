@@ -1,0 +1,265 @@
+package org.gridmarket.core.book;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.state.Bits;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Finds a feeder's offers of relief and its bids for it. A row is <i>congested</i> while sold and queued power exceed the
+ * limit of the feeder or of an ancestor. Only an order whose window covers the rest of the slot takes part.
+ */
+final class ReliefQuoter {
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final Boundary boundary;
+    private final Matcher matcher;
+    private final ScanTimer timer;
+    /** By row, the demand above the feeder's own limit. */
+    private final Table excessWatts;
+
+    // The inputs and the result of the last scan.
+    private final BitSet congestedRows = new BitSet();
+    private List<Long> offeredRowIds = List.of();
+    private List<ReliefQuote> quotes = List.of();
+
+    ReliefQuoter(Book book, Matcher matcher) {
+        this.book = book;
+        this.matcher = matcher;
+        orders = book.orders;
+        horizon = book.horizon;
+        boundary = book.boundary;
+        timer = new ScanTimer(horizon.getClock(), book.workspace.reliefBudget);
+        excessWatts = new Table(horizon.getRowCount(), 1);
+    }
+
+    long getExcessWatts(int row) {
+        return excessWatts.get(row, 0);
+    }
+
+    void setExcessWatts(int row, long watts) {
+        excessWatts.set(row, 0, IntegerMath.saturate(Math.max(0, watts)));
+        updateCongestion(row);
+    }
+
+    /** Notes that the boundary of {@code row} changed. */
+    void updateCongestion(int row) {
+        if (congestedRows.get(row) != (getExcessWatts(row) > 0 || boundary.isAncestorBinding(row))) {
+            congestedRows.flip(row);
+            invalidateQuotes();
+        }
+    }
+
+    /** Notes that the queue or the prices may have changed. */
+    void invalidateQuotes() {
+        boolean mayHaveQuotes = !quotes.isEmpty() || (!offeredRowIds.isEmpty() && orders.getQueuedCount() > 0);
+        if (mayHaveQuotes || !listRowsWithOppositeQueue().isEmpty()) {
+            timer.request(Urgency.PROMPT);
+        }
+    }
+
+    boolean hasQuotes() {
+        return !quotes.isEmpty()
+                || !offeredRowIds.equals(boundary.getLink().getIncomingRelief().offeredRowIds());
+    }
+
+    boolean hasOutdatedQuotes() {
+        return timer.isRequested();
+    }
+
+    /** Returns the quotes, after a scan if one is requested and the budget allows it. */
+    List<ReliefQuote> refreshQuotes() {
+        List<Long> signalledRowIds = boundary.getLink().getIncomingRelief().offeredRowIds();
+        if (!offeredRowIds.equals(signalledRowIds)) {
+            boolean hasNewRows = !new HashSet<>(offeredRowIds).containsAll(signalledRowIds);
+            offeredRowIds = signalledRowIds;
+            if (hasNewRows) {
+                invalidateQuotes();
+            }
+        }
+        if (timer.canStart()) {
+            // Successive rounds need successive scans, so only the budget limits their rate.
+            timer.start(0);
+            NavigableMap<Long, ReliefQuote> quotesByRowId = new TreeMap<>();
+            collectAsks(quotesByRowId);
+            collectBids(quotesByRowId);
+            quotes = List.copyOf(quotesByRowId.values());
+        }
+        return quotes;
+    }
+
+    /** Withdraws the quotes until the next scan, because a round has used them. */
+    void discardQuotes() {
+        invalidateQuotes();
+        quotes = List.of();
+    }
+
+    private BitSet listRowsWithOppositeQueue() {
+        BitSet rows = new BitSet();
+        boolean enabled = horizon.getRules().get(Parameter.MAX_RELIEF_RENT) > 0;
+        for (int row = congestedRows.nextSetBit(horizon.getFirstTradingRow());
+                enabled && row >= 0;
+                row = congestedRows.nextSetBit(row + 1)) {
+            if (orders.getQueuedCount(Horizon.toDirection(row).getOpposite()) > 0) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    private void collectAsks(Map<Long, ReliefQuote> quotesByRowId) {
+        BitSet rows = listRowsWithOppositeQueue();
+        for (int order : listOrders(rows, true)) {
+            loadOrder(order);
+            for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+                long watts = computeOfferedWatts(order, row, computeMaxCost(row));
+                if (watts > 0) {
+                    long rowId = horizon.toRowId(row);
+                    int cost = Math.max(-orders.getMaxCost(order), getEnergyCost(row));
+                    quotesByRowId.merge(rowId, ReliefQuote.ofAsk(rowId, cost, watts), ReliefQuote::mergeWith);
+                }
+            }
+        }
+    }
+
+    private void collectBids(Map<Long, ReliefQuote> quotesByRowId) {
+        BitSet rows = toRows(Stream.concat(offeredRowIds.stream(), quotesByRowId.keySet().stream()));
+        for (int order : listOrders(rows, false)) {
+            loadOrder(order);
+            long neededWh = computeNeededWh(order, rows);
+            int rank = neededWh > 0 ? book.rationing.computeRank(order) : 0;
+            for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
+                long watts = computeBidWatts(order, row, getEnergyCost(row), neededWh);
+                if (watts > 0) {
+                    long rowId = horizon.toRowId(row);
+                    quotesByRowId.merge(
+                            rowId,
+                            ReliefQuote.ofBid(rowId, orders.getMaxCost(order), rank, watts),
+                            ReliefQuote::mergeWith);
+                }
+            }
+        }
+    }
+
+    BitSet toRows(Stream<Long> rowIds) {
+        BitSet rows = new BitSet();
+        rowIds.mapToInt(horizon::findTradingRow).filter(row -> row >= 0).forEach(rows::set);
+        return rows;
+    }
+
+    /** Returns the queued orders whose window has one of {@code rows}, in the direction of that row or {@code opposite} to it. */
+    IntList listOrders(BitSet rows, boolean opposite) {
+        IntList selectedOrders = new IntArrayList();
+        if (rows.isEmpty()) {
+            return selectedOrders;
+        }
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isQueued(order) && hasRowInWindow(order, rows, opposite)) {
+                selectedOrders.add(order);
+            }
+        }
+        book.workspace.reliefBudget.startScan(Urgency.PROMPT);
+        book.workspace.reliefBudget.consume(orders.getRowCount() + selectedOrders.size() * rows.cardinality());
+        return selectedOrders;
+    }
+
+    private boolean hasRowInWindow(int order, BitSet rows, boolean opposite) {
+        int endRow = book.getEndSlot(order) * Horizon.ROWS_PER_SLOT;
+        int row = rows.nextSetBit(book.getFirstSlot(order) * Horizon.ROWS_PER_SLOT);
+        while (row >= 0 && row < endRow && (Horizon.toDirection(row) == orders.getDirection(order)) == opposite) {
+            row = rows.nextSetBit(row + 1);
+        }
+        return row >= 0 && row < endRow;
+    }
+
+    /** Must precede the methods below for each order. */
+    void loadOrder(int order) {
+        book.readSchedule(order);
+        book.workspace.homeBookings.load(book, order);
+    }
+
+    /** Returns the power with which the order would relieve the congested {@code row} at {@code cost}. */
+    long computeOfferedWatts(int order, int row, int cost) {
+        long watts = computeCrossableWatts(order, Horizon.toOppositeRow(row), -cost);
+        return Units.computeEnergyWh(watts, getRemainingSeconds(row)) == 0 ? 0 : watts;
+    }
+
+    /** Returns the relief that the order would buy in {@code row} at {@code cost}, up to {@code neededWh}. */
+    long computeBidWatts(int order, int row, int cost, long neededWh) {
+        long neededWatts = Units.computePowerWatts(Math.max(0, neededWh), getRemainingSeconds(row));
+        return Math.min(neededWatts, computeCrossableWatts(order, row, cost));
+    }
+
+    private long computeCrossableWatts(int order, int row, int cost) {
+        return orders.getDirection(order) == Horizon.toDirection(row)
+                        && cost <= orders.getMaxCost(order)
+                        && book.coversRestOfSlot(order, Horizon.toSlot(row))
+                ? matcher.computeCrossableWatts(order, Horizon.toSlot(row))
+                : 0;
+    }
+
+    /** Returns the order's energy that must come from congested rows or {@code reliefRows}. The rest needs no rent. */
+    long computeNeededWh(int order, BitSet reliefRows) {
+        long neededWh = orders.getUnfilledWh(order);
+        int endSlot = book.getEndSlot(order);
+        for (int slot = book.getFirstSlot(order); slot < endSlot && neededWh > 0; slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            if (!congestedRows.get(row)
+                    && !reliefRows.get(row)
+                    && boundary.isOpen(row)
+                    && getEnergyCost(row) <= orders.getMaxCost(order)) {
+                long freeWatts = Math.max(0, boundary.getOwnLimit(row) - book.positions.getFloor(row));
+                long seconds = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot))
+                        - Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
+                neededWh -=
+                        Units.computeEnergyWh(Math.min(freeWatts, matcher.computeRequestedWatts(order, slot)), seconds);
+            }
+        }
+        return neededWh;
+    }
+
+    int getRemainingSeconds(int row) {
+        return (int) Math.min(
+                horizon.getSlotSeconds(), horizon.getEndSecond(Horizon.toSlot(row)) - horizon.getTradingSecond());
+    }
+
+    private int getEnergyCost(int row) {
+        return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
+    }
+
+    /** Returns the highest cost of relief that the operator's caps allow. */
+    private int computeMaxCost(int row) {
+        return getEnergyCost(row)
+                + RentLadder.capRent(boundary, row, horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
+    }
+
+    void closeSlot() {
+        excessWatts.shiftRows(Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(congestedRows, Horizon.ROWS_PER_SLOT);
+    }
+
+    void transfer(Codec codec) {
+        timer.transfer(codec);
+        excessWatts.transfer(codec);
+        codec.transferBits(congestedRows);
+        offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
+        quotes = ReliefQuote.transferQuotes(codec, quotes);
+    }
+}

@@ -1,0 +1,257 @@
+package org.gridmarket.core.clearing;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.ReliefCall;
+import org.gridmarket.core.allowance.ReliefLot;
+import org.gridmarket.core.allowance.ReliefMessage;
+import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.relief.ReliefExecutor;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes relief steps at a parent: it divides each lot between the children, sends the allowance that they need with the
+ * request, and sums their responses. While a round is open, its slots are <i>locked</i> against other grants and releases.
+ */
+final class ReliefRouter implements ReliefExecutor {
+    private static final int STEP_TIMEOUT_MILLIS = 3000;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Clearing clearing;
+    private final CurveSums sums;
+    private final ChildReliefQuotes quotes;
+    private final BiConsumer<String, Update> network;
+
+    private final Map<String, ReliefParticipant> participantsById = new LinkedHashMap<>();
+    private List<Long> lockedRowIds = new ArrayList<>();
+    /** Whether the running {@link ReliefStep#SELL} is still recalling the sellers' allowance. */
+    private boolean recalling;
+
+    private long deadlineMillis;
+
+    ReliefRouter(Boundary boundary, Clearing clearing, CurveSums sums, BiConsumer<String, Update> network) {
+        this.boundary = boundary;
+        this.clearing = clearing;
+        this.sums = sums;
+        this.network = network;
+        horizon = boundary.getHorizon();
+        quotes = new ChildReliefQuotes(horizon.getClock());
+    }
+
+    ChildReliefQuotes getQuotes() {
+        return quotes;
+    }
+
+    /** A curtailment never waits for a round. */
+    boolean isLocked(int row) {
+        return !lockedRowIds.isEmpty()
+                && (lockedRowIds.contains(horizon.toRowId(row))
+                        || lockedRowIds.contains(horizon.toRowId(Horizon.toOppositeRow(row))))
+                && boundary.allowsRelief(row);
+    }
+
+    @Override
+    public List<ReliefQuote> refreshQuotes() {
+        List<ReliefQuote> mergedQuotes = quotes.mergeQuotes();
+        SortedSet<Long> rowIds =
+                new TreeSet<>(boundary.getLink().getIncomingRelief().offeredRowIds());
+        for (ReliefQuote quote : mergedQuotes) {
+            int row = horizon.findTradingRow(quote.rowId());
+            if (row >= 0 && quote.askWatts() > 0 && getExcessWatts(row) > 0) {
+                rowIds.add(quote.rowId());
+            }
+        }
+        announceOffers(List.copyOf(rowIds));
+        return mergedQuotes;
+    }
+
+    private void announceOffers(List<Long> rowIds) {
+        if (!rowIds.equals(getAnnouncedRowIds())) {
+            for (Child child : clearing.getChildren()) {
+                Link link = child.getLink();
+                link.setOutgoingRelief(
+                        new ReliefMessage(link.getOutgoingRelief().call(), List.of(), rowIds));
+                link.flushRelief(network);
+            }
+        }
+    }
+
+    /** The last child is the newest, so it has an announcement only if all have. */
+    private List<Long> getAnnouncedRowIds() {
+        Child[] children = clearing.getChildren();
+        return children.length == 0
+                ? List.of()
+                : children[children.length - 1].getLink().getOutgoingRelief().offeredRowIds();
+    }
+
+    @Override
+    public boolean hasQuotes() {
+        return !quotes.isEmpty()
+                || !getAnnouncedRowIds()
+                        .equals(boundary.getLink().getIncomingRelief().offeredRowIds());
+    }
+
+    @Override
+    public boolean hasOutdatedQuotes() {
+        return quotes.isOutdated();
+    }
+
+    @Override
+    public long getExcessWatts(int row) {
+        return sums.get(row, Summary.BAND_POINTS) - boundary.getOwnLimit(row);
+    }
+
+    @Override
+    public void startStep(ReliefCall request) {
+        for (ReliefLot lot : request.lots()) {
+            if (!lockedRowIds.contains(lot.rowId())) {
+                lockedRowIds.add(lot.rowId());
+            }
+        }
+        recalling = request.step() == ReliefStep.SELL;
+        sendRequests(recalling ? request.withLots(ReliefStep.RECALL, request.lots()) : request);
+    }
+
+    private void sendRequests(ReliefCall request) {
+        Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
+        if (request.step() == ReliefStep.CLOSE) {
+            participantsById.keySet().forEach(childId -> lotsByChildId.put(childId, new ArrayList<>()));
+        }
+        for (ReliefLot lot : request.lots()) {
+            int row = horizon.findTradingRow(lot.rowId());
+            if (row >= 0 && (boundary.allowsRelief(row) || request.step() == ReliefStep.CLOSE)) {
+                divideLot(request, lot, row, lotsByChildId);
+            }
+        }
+        deadlineMillis = horizon.getClock().getRealMillis() + STEP_TIMEOUT_MILLIS;
+        lotsByChildId.forEach((childId, lots) ->
+                addParticipant(childId).sendRequest(request.withLots(request.step(), lots), network));
+    }
+
+    private ReliefParticipant addParticipant(String childId) {
+        return participantsById.computeIfAbsent(childId, id -> new ReliefParticipant(clearing.getChild(id)));
+    }
+
+    private void divideLot(ReliefCall request, ReliefLot lot, int row, Map<String, List<ReliefLot>> lotsByChildId) {
+        ReliefStep step = request.step();
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long remainingWatts = Math.min(
+                lot.watts(),
+                switch (step) {
+                    // In its own round, the market's sellers make room for its buyers.
+                    case BID ->
+                        request.depth() == boundary.getDepth()
+                                ? lot.watts()
+                                : boundary.getCapacity().getWatts(row) - clearing.getExposure(row);
+                    case RECALL -> lot.watts() - getFreeWatts(oppositeRow);
+                    case SELL -> getFreeWatts(oppositeRow);
+                    case BUY, CLOSE -> getFreeWatts(row);
+                });
+        if (remainingWatts <= 0) {
+            return;
+        }
+        Map<Child, Long> wattsByChild = new LinkedHashMap<>();
+        for (ReliefShare share : listShares(step, lot, row)) {
+            long watts = Math.min(remainingWatts, share.maxWatts());
+            if (watts > 0) {
+                remainingWatts -= watts;
+                wattsByChild.put(share.child(), watts);
+                lotsByChildId
+                        .computeIfAbsent(share.child().getLink().getPeerId(), id -> new ArrayList<>())
+                        .add(lot.withWatts(watts));
+            }
+        }
+        if (step != ReliefStep.BID && step != ReliefStep.RECALL) {
+            clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? oppositeRow : row, wattsByChild);
+        }
+    }
+
+    private List<ReliefShare> listShares(ReliefStep step, ReliefLot lot, int row) {
+        Stream<ReliefParticipant> participants = participantsById.values().stream();
+        return switch (step) {
+            case BID -> quotes.listBidders(lot);
+            case RECALL ->
+                ReliefShare.sortShares(
+                        Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
+            case SELL -> quotes.listSellers(lot);
+            case BUY -> ReliefShare.sortShares(participants.map(participant -> participant.getBidShare(lot)));
+            case CLOSE ->
+                participants.map(participant -> participant.getSoldShare(lot)).toList();
+        };
+    }
+
+    /** A child reports no negative floor that nobody needs, so its flow in the congested row stands in for that. */
+    private static ReliefShare computeRecallShare(Child child, int congestedRow) {
+        int row = Horizon.toOppositeRow(congestedRow);
+        long floor = child.getSummary(row, Summary.FLOOR);
+        long estimatedFloor = floor > 0 ? floor : Math.min(0, -child.getSummary(congestedRow, Summary.POSITION));
+        return new ReliefShare(child, child.getAllowance(row) - estimatedFloor, child.getAllowance(row) - floor);
+    }
+
+    private long getFreeWatts(int row) {
+        return Math.max(0, boundary.getSafeLimit(row) - clearing.getExposure(row));
+    }
+
+    @Override
+    public @Nullable List<ReliefLot> pollResult(ReliefCall request) {
+        if (horizon.getClock().getRealMillis() < deadlineMillis
+                && participantsById.values().stream().anyMatch(ReliefParticipant::isAwaited)) {
+            return null;
+        }
+        Map<Long, Long> wattsByRowId = new HashMap<>();
+        for (ReliefParticipant participant : participantsById.values()) {
+            participant.takeResult().forEach(lot -> wattsByRowId.merge(lot.rowId(), lot.watts(), Long::sum));
+        }
+        if (recalling) {
+            recalling = false;
+            sendRequests(request);
+            return pollResult(request);
+        }
+        if (request.step() == ReliefStep.CLOSE) {
+            closeRound();
+        }
+        // A recall also returns the allowance that no child held.
+        return request.step() == ReliefStep.RECALL
+                ? request.lots()
+                : ReliefLot.mapWatts(request.lots(), lot -> wattsByRowId.getOrDefault(lot.rowId(), 0L));
+    }
+
+    private void closeRound() {
+        for (long rowId : lockedRowIds) {
+            int row = horizon.findTradingRow(rowId);
+            if (row >= 0) {
+                clearing.invalidate(row);
+                clearing.invalidate(Horizon.toOppositeRow(row));
+            }
+        }
+        lockedRowIds.clear();
+        participantsById.clear();
+        quotes.invalidate();
+    }
+
+    void transfer(Codec codec) {
+        quotes.transfer(codec, clearing.getChildren());
+        for (String childId : codec.transferList(List.copyOf(participantsById.keySet()), "", codec::transfer)) {
+            addParticipant(childId).transfer(codec);
+        }
+        lockedRowIds = codec.transferList(lockedRowIds, 0L, rowId -> codec.transfer((long) rowId));
+        recalling = codec.transfer(recalling);
+        deadlineMillis = codec.transfer(deadlineMillis);
+    }
+}

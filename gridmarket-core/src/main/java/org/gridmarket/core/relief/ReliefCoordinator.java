@@ -1,0 +1,218 @@
+package org.gridmarket.core.relief;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.ReliefCall;
+import org.gridmarket.core.allowance.ReliefLot;
+import org.gridmarket.core.allowance.ReliefMessage;
+import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
+
+/**
+ * One market's part in relief rounds. It runs a round when its own limit binds and a bid below it meets an ask, and
+ * executes the {@linkplain ReliefStep steps} that its parent requests. It takes part in one round at a time.
+ *
+ * <p>Both sides of a round trade the same power at the same price, so no other order's price moves, and sellers receive
+ * only what buyers pay. Allowance moves as ordinary grants and releases, so no limit depends on a round's completion.
+ */
+public final class ReliefCoordinator {
+    /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
+    private static final int MIN_LOT_WATTS = 100;
+
+    private static final int MAX_ROUNDS_PER_TICK = 16;
+    private static final int RETRY_DELAY_MILLIS = 500;
+    /** How long a market waits for its parent's next step before it leaves the round. */
+    private static final int ROUND_TIMEOUT_MILLIS = 10_000;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final ShardClock clock;
+    private final Allocator allocator;
+    private final ReliefExecutor executor;
+
+    /** The running or latest step. */
+    private ReliefCall request = ReliefCall.NONE;
+
+    private boolean running;
+    /** The real time at which the open round times out or, with none open, from which the next may start. */
+    private long dueMillis;
+
+    private int roundCountInTick;
+    private boolean hasCrossedQuotes;
+
+    public ReliefCoordinator(Boundary boundary, Allocator allocator, ReliefExecutor executor) {
+        this.boundary = boundary;
+        this.allocator = allocator;
+        this.executor = executor;
+        horizon = boundary.getHorizon();
+        clock = horizon.getClock();
+    }
+
+    /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
+    public boolean startTick() {
+        roundCountInTick = 0;
+        return isBusy() || executor.hasQuotes();
+    }
+
+    public boolean hasOutdatedQuotes() {
+        return executor.hasOutdatedQuotes();
+    }
+
+    private boolean isBusy() {
+        return running || isRoundOpen() || hasCrossedQuotes || hasNewRequest() || hasOutdatedQuotes();
+    }
+
+    /**
+     * Runs steps until one waits for another market, and writes the message for the parent.
+     *
+     * @return whether the next tick has work in this market
+     */
+    public boolean advanceRounds() {
+        boolean finishedStep = false;
+        while (clock.isCurrentQuoteValid() && (running || startNextStep())) {
+            List<ReliefLot> executedLots = executor.pollResult(request);
+            if (executedLots == null) {
+                break;
+            }
+            finishedStep = true;
+            running = false;
+            if (request.depth() == boundary.getDepth()) {
+                continueOwnRound(executedLots);
+            } else {
+                respondToParent(executedLots);
+            }
+        }
+        return finishedStep || isBusy();
+    }
+
+    private boolean isRoundOpen() {
+        return request.step() != ReliefStep.CLOSE;
+    }
+
+    private boolean hasNewRequest() {
+        Link link = boundary.getLink();
+        return link.getIncomingRelief().call().sequence()
+                != link.getOutgoingRelief().call().sequence();
+    }
+
+    private boolean startNextStep() {
+        boolean due = clock.getRealMillis() >= dueMillis;
+        if (hasNewRequest()) {
+            startStep(boundary.getLink().getIncomingRelief().call());
+        } else if (!isRoundOpen()) {
+            List<ReliefQuote> quotes = executor.refreshQuotes();
+            List<ReliefLot> lots = selectLots(quotes);
+            hasCrossedQuotes = !lots.isEmpty();
+            if (hasCrossedQuotes && due && roundCountInTick < MAX_ROUNDS_PER_TICK) {
+                roundCountInTick++;
+                startStep(new ReliefCall(0, ReliefStep.BID, boundary.getDepth(), lots));
+            } else {
+                publishQuotes(quotes);
+            }
+        } else if (due) {
+            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
+        }
+        return running;
+    }
+
+    private void startStep(ReliefCall newRequest) {
+        request = newRequest;
+        running = true;
+        executor.startStep(newRequest);
+    }
+
+    private List<ReliefLot> selectLots(List<ReliefQuote> quotes) {
+        List<ReliefLot> lots = new ArrayList<>();
+        for (ReliefQuote quote : quotes) {
+            int row = horizon.findTradingRow(quote.rowId());
+            if (row >= 0 && quote.isCrossed() && boundary.allowsRelief(row)) {
+                long excessWatts = executor.getExcessWatts(row);
+                if (excessWatts > 0
+                        && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
+                    long watts = Math.min(quote.askWatts(), Math.max(MIN_LOT_WATTS, excessWatts));
+                    int cost = Math.min(quote.maxAskCost(), quote.bidCost());
+                    lots.add(new ReliefLot(quote.rowId(), cost, boundary.getEnergyPrice(row), watts));
+                }
+            }
+        }
+        return lots;
+    }
+
+    /** The parent sees only the power that this market's capacity can carry. */
+    private void publishQuotes(List<ReliefQuote> quotes) {
+        List<ReliefQuote> publishedQuotes = new ArrayList<>();
+        for (ReliefQuote quote : quotes) {
+            int row = horizon.findTradingRow(quote.rowId());
+            if (row >= 0 && boundary.isAncestorBinding(row) && boundary.allowsRelief(row)) {
+                publishedQuotes.add(quote.limitWatts(getSpareWatts(Horizon.toOppositeRow(row)), getSpareWatts(row)));
+            }
+        }
+        Link link = boundary.getLink();
+        link.setOutgoingRelief(new ReliefMessage(link.getOutgoingRelief().call(), publishedQuotes, List.of()));
+    }
+
+    private long getSpareWatts(int row) {
+        long watts = (long) boundary.getCapacity().getWatts(row) - allocator.getPosition(row);
+        return watts < MIN_LOT_WATTS ? 0 : watts;
+    }
+
+    private void continueOwnRound(List<ReliefLot> executedLots) {
+        switch (request.step()) {
+            case BID -> startStep(request.withLots(ReliefStep.SELL, executedLots));
+            case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
+            case BUY -> {
+                dueMillis = executedLots.isEmpty() ? clock.getRealMillis() + RETRY_DELAY_MILLIS : 0;
+                startStep(request.withLots(ReliefStep.CLOSE, ReliefLot.subtractLots(request.lots(), executedLots)));
+            }
+            case RECALL, CLOSE -> {}
+        }
+    }
+
+    private void respondToParent(List<ReliefLot> executedLots) {
+        List<ReliefLot> releasedLots = switch (request.step()) {
+            case RECALL, SELL -> executedLots;
+            case BUY -> ReliefLot.subtractLots(request.lots(), executedLots);
+            case BID, CLOSE -> List.of();
+        };
+        for (ReliefLot lot : releasedLots) {
+            int congestedRow = horizon.findTradingRow(lot.rowId());
+            if (congestedRow >= 0) {
+                int row = request.step() == ReliefStep.RECALL ? Horizon.toOppositeRow(congestedRow) : congestedRow;
+                if (request.step() == ReliefStep.SELL) {
+                    lowerReportedDemand(row, lot.watts());
+                }
+                boundary.releaseDownTo(
+                        row, Math.max(allocator.getExposure(row), boundary.getAllowance(row) - lot.watts()));
+                allocator.invalidate(row);
+            }
+        }
+        Link link = boundary.getLink();
+        link.setOutgoingRelief(link.getOutgoingRelief().withCall(request.withLots(request.step(), executedLots)));
+        dueMillis = isRoundOpen() ? clock.getRealMillis() + ROUND_TIMEOUT_MILLIS : 0;
+    }
+
+    /** The next round can start before the curves are rebuilt, and must not buy relief for the same excess again. */
+    private void lowerReportedDemand(int row, long watts) {
+        Link link = boundary.getLink();
+        for (int column = Summary.RENT_POINTS; column <= Summary.FLOOR; column++) {
+            link.setOutgoing(row, column, IntegerMath.saturate(link.getOutgoing(row, column) - watts));
+        }
+        link.setOutgoing(row, Summary.POSITION, IntegerMath.saturate(link.getOutgoing(row, Summary.POSITION) - watts));
+    }
+
+    public void transfer(Codec codec) {
+        request = request.transfer(codec);
+        running = codec.transfer(running);
+        dueMillis = codec.transfer(dueMillis);
+        roundCountInTick = codec.transfer(roundCountInTick);
+        hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
+    }
+}
