@@ -14,8 +14,10 @@ public final class ClientException extends RuntimeException {
         PERMISSION_DENIED,
         /** The market, device or order is unknown. */
         NOT_FOUND,
-        /** The requested events, or the decision of a repeated command, are no longer retained. */
+        /** The requested events, or the decision of a repeated command, are no longer retained, or were lost in a restore. */
         EXPIRED,
+        /** An operator's change did not execute, because a later change of the same subject already has. */
+        SUPERSEDED,
         /** The node or the client is at capacity. Retry after {@link ClientException#getRetryAfterMillis}. */
         OVERLOADED,
         /** No leader answered in time, or the client was closed. The request may or may not have executed. */
@@ -41,6 +43,7 @@ public final class ClientException extends RuntimeException {
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case PERMISSION_DENIED -> Kind.PERMISSION_DENIED;
             case NOT_FOUND -> Kind.NOT_FOUND;
+            case FAILED_PRECONDITION -> Kind.SUPERSEDED;
             case OUT_OF_RANGE -> Kind.EXPIRED;
             case RESOURCE_EXHAUSTED -> Kind.OVERLOADED;
             default -> isUnavailable(status) ? Kind.UNAVAILABLE : Kind.INTERNAL;

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.Trailers;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class Connections implements AutoCloseable {
     /** A fixed window spares the node the pings with which gRPC otherwise tunes it. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
+    private final long clientId = ChangeTickets.generateId();
     private final ClientOptions options;
     private final ChannelCredentials credentials;
     private final Map<String, ManagedChannel> channelsByAddress = new ConcurrentHashMap<>();
@@ -85,10 +87,21 @@ final class Connections implements AutoCloseable {
         minRoutingVersion.accumulateAndGet(version, Math::max);
     }
 
+    /** Returns a random id that identifies this client in its change tickets. */
+    long getClientId() {
+        return clientId;
+    }
+
+    static Metadata createHeaders(String token) {
+        Metadata headers = new Metadata();
+        headers.put(AUTHORIZATION, "Bearer " + token);
+        return headers;
+    }
+
     /** Starts a call whose listener runs on a callback thread. */
     <Q, R> ClientCall<Q, R> startCall(
             String address,
-            String token,
+            Metadata headers,
             MethodDescriptor<Q, R> method,
             CallOptions callOptions,
             ClientCall.Listener<R> listener) {
@@ -99,8 +112,6 @@ final class Connections implements AutoCloseable {
             // Callers pace their own retries. gRPC's backoff would hide a restarted node for up to two minutes.
             channel.resetConnectBackoff();
         }
-        Metadata headers = new Metadata();
-        headers.put(AUTHORIZATION, "Bearer " + token);
         // A call must not be cancelled along with a server call on whose thread it happens to start.
         Context previous = Context.ROOT.attach();
         try {
@@ -141,7 +152,11 @@ final class Connections implements AutoCloseable {
             }
         };
         CallOptions callOptions = CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
-        ClientCall<Q, R> call = startCall(address, request.token(), request.method(), callOptions, listener);
+        Metadata headers = createHeaders(request.token());
+        if (request.ticket() != null) {
+            headers.put(ChangeTickets.HEADER, request.ticket().toByteArray());
+        }
+        ClientCall<Q, R> call = startCall(address, headers, request.method(), callOptions, listener);
         call.request(1);
         call.sendMessage(request.message());
         call.halfClose();

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.OpenStream;
@@ -85,7 +86,9 @@ public final class EventSubscription extends Subscription {
 
     private boolean isPaused(int shardId) {
         MarketMove arrival = arrivalsByShardId.get(shardId);
-        return arrival != null && !hasReached(Map.of(arrival.getSourceShardId(), arrival.getSourcePosition()));
+        return arrival != null
+                && HistoryEpochs.toOffset(positionsByShardId.getOrDefault(arrival.getSourceShardId(), 0L))
+                        < arrival.getSourcePosition();
     }
 
     @Override

@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.control.ControlGrpc;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +24,21 @@ public final class GridClient implements AutoCloseable {
     private final DeviceLocator locator;
     private final Sessions sessions;
     private final String token;
+    private final Supplier<ChangeOrigin> origins;
     private final boolean ownsConnections;
 
     private GridClient(
-            Routing routing, DeviceLocator locator, Sessions sessions, String token, boolean ownsConnections) {
+            Routing routing,
+            DeviceLocator locator,
+            Sessions sessions,
+            String token,
+            Supplier<ChangeOrigin> origins,
+            boolean ownsConnections) {
         this.routing = routing;
         this.locator = locator;
         this.sessions = sessions;
         this.token = token;
+        this.origins = origins;
         this.ownsConnections = ownsConnections;
     }
 
@@ -37,7 +46,8 @@ public final class GridClient implements AutoCloseable {
     public static GridClient create(ClientOptions options) {
         Routing routing = new Routing(new Connections(options));
         DeviceLocator locator = new DeviceLocator(routing);
-        return new GridClient(routing, locator, new Sessions(routing, locator), options.token, true);
+        return new GridClient(
+                routing, locator, new Sessions(routing, locator), options.token, ChangeOrigin::startNow, true);
     }
 
     /** Creates a client with the operator's token and the default options. */
@@ -47,7 +57,12 @@ public final class GridClient implements AutoCloseable {
 
     /** Returns a view under another token. It shares this client's connections and caches, and needs no closing. */
     public GridClient withToken(String otherToken) {
-        return new GridClient(routing, locator, sessions, otherToken, false);
+        return new GridClient(routing, locator, sessions, otherToken, origins, false);
+    }
+
+    /** Returns a view for a proxy, whose operator changes are ordered as of {@code origin}. */
+    public GridClient withOrigin(ChangeOrigin origin) {
+        return new GridClient(routing, locator, sessions, token, () -> origin, false);
     }
 
     /** Submits {@code request} with the device's next sequence, which the client looks up once and then counts. */
@@ -109,13 +124,21 @@ public final class GridClient implements AutoCloseable {
     }
 
     public Operations getOperations() {
-        return new Operations(routing, token);
+        return new Operations(routing, token, origins);
     }
 
     /** Calls a unary method that any node serves, such as those of the control service, on a node that responds. */
     public <Q, R> CompletableFuture<R> callAnyNode(MethodDescriptor<Q, R> method, Q request) {
+        OrderedCall change = new OrderedCall(
+                routing.getConnections().getClientId(),
+                origins.get(),
+                begin -> routing.callAnyNode(
+                        new UnaryRequest<>(token, ControlGrpc.getBeginChangeMethod(), begin.build())));
         return routing.refresh(token)
-                .thenCompose(table -> routing.callAnyNode(new UnaryRequest<>(token, method, request)));
+                .thenCompose(table -> OrderedCall.CONTROL_METHODS.contains(method)
+                        ? change.start(
+                                ticket -> routing.callAnyNode(new UnaryRequest<>(token, method, request, ticket)))
+                        : routing.callAnyNode(new UnaryRequest<>(token, method, request)));
     }
 
     /** Calls a unary method on the node {@code nodeId}, and on no other. */

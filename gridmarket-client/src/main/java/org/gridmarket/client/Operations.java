@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
@@ -21,7 +22,8 @@ import org.gridmarket.protocol.v1.OperationServiceGrpc;
  * Applies an operator's changes. A future completes when they are committed. It fails with {@link
  * InvalidInputException} for an operation that a shard rejects, or with {@link ClientException}.
  *
- * <p>Calls are not ordered with respect to each other: wait for one future before making a call that depends on it.
+ * <p>A call executes at most once. It fails as {@code SUPERSEDED} instead of overwriting what a later call has set. Calls
+ * are not otherwise ordered: wait for one future before making a call that depends on it.
  */
 public final class Operations {
     /** Small enough that applying one request does not delay a shard's ticks. */
@@ -29,10 +31,12 @@ public final class Operations {
 
     private final Routing routing;
     private final String token;
+    private final Supplier<ChangeOrigin> origins;
 
-    Operations(Routing routing, String token) {
+    Operations(Routing routing, String token, Supplier<ChangeOrigin> origins) {
         this.routing = routing;
         this.token = token;
+        this.origins = origins;
     }
 
     /** Applies {@code operation} on the shard of its market, or on every shard if it names no market. */
@@ -42,6 +46,7 @@ public final class Operations {
 
     /** Applies each shard's operations in order, up to its first invalid one. Shards proceed independently. */
     public CompletableFuture<Void> applyAll(List<? extends Operation> operations) {
+        ChangeOrigin origin = origins.get();
         List<Operation> copy = List.copyOf(operations);
         List<String> marketIds = copy.stream()
                 .filter(Operation.OnMarket.class::isInstance)
@@ -49,15 +54,16 @@ public final class Operations {
                 .toList();
         Queue<Operation> unapplied = new ConcurrentLinkedQueue<>(copy);
         return (marketIds.size() < copy.size() ? routing.refresh(token) : routing.resolve(token, marketIds))
-                .thenCompose(resolved -> routing.callWithTable(token, table -> applyByTable(unapplied, table)));
+                .thenCompose(resolved -> routing.callWithTable(token, table -> applyByTable(origin, unapplied, table)));
     }
 
     /** Sends {@code unapplied}, and leaves in it the operations that a moved market has held up. */
-    private CompletableFuture<Void> applyByTable(Queue<Operation> unapplied, RoutingTable table) {
+    private CompletableFuture<Void> applyByTable(ChangeOrigin origin, Queue<Operation> unapplied, RoutingTable table) {
         Map<Integer, List<Operation>> operationsByShardId = groupByShard(List.copyOf(unapplied), table);
         return Futures.gather(
                         operationsByShardId.keySet(),
-                        shardId -> sendOperations(shardId, operationsByShardId.getOrDefault(shardId, List.of())))
+                        shardId ->
+                                sendOperations(origin, shardId, operationsByShardId.getOrDefault(shardId, List.of())))
                 .thenAccept(remainders -> {
                     unapplied.clear();
                     remainders.values().forEach(unapplied::addAll);
@@ -69,7 +75,7 @@ public final class Operations {
 
     /** Applies {@code operations} on one shard, in order, whether or not the routing table lists their markets. */
     public CompletableFuture<Void> applyOnShard(int shardId, List<? extends Operation> operations) {
-        return sendOperations(shardId, List.copyOf(operations)).thenAccept(remainder -> {
+        return sendOperations(origins.get(), shardId, List.copyOf(operations)).thenAccept(remainder -> {
             if (!remainder.isEmpty()) {
                 throw new InvalidInputException(describeMove(remainder.get(0)));
             }
@@ -81,7 +87,8 @@ public final class Operations {
     }
 
     /** Returns the operations from the first whose market has left the shard, or none if all were applied. */
-    private CompletableFuture<List<Operation>> sendOperations(int shardId, List<Operation> operations) {
+    private CompletableFuture<List<Operation>> sendOperations(
+            ChangeOrigin origin, int shardId, List<Operation> operations) {
         CompletableFuture<Integer> appliedCount =
                 routing.resolve(token, List.of()).thenApply(table -> 0);
         int requestedCount = 0;
@@ -89,19 +96,32 @@ public final class Operations {
             int offset = requestedCount;
             appliedCount = appliedCount.thenCompose(count -> count < offset
                     ? CompletableFuture.completedFuture(count)
-                    : sendRequest(request).thenApply(newCount -> offset + newCount));
+                    : sendRequest(origin, request).thenApply(newCount -> offset + newCount));
             requestedCount += request.getOperationsCount();
         }
         return appliedCount.thenApply(count -> operations.subList(count, operations.size()));
     }
 
-    private CompletableFuture<Integer> sendRequest(ApplyOperationsRequest request) {
+    private CompletableFuture<Integer> sendRequest(ChangeOrigin origin, ApplyOperationsRequest request) {
         Limits.checkRange(
                 "encoded size of an operation in bytes", request.getSerializedSize(), 0, WireLimits.MAX_REQUEST_BYTES);
-        return routing.callLeader(
-                        request.getShardId(),
-                        new UnaryRequest<>(token, OperationServiceGrpc.getApplyOperationsMethod(), request))
+        int shardId = request.getShardId();
+        OrderedCall change = new OrderedCall(
+                routing.getConnections().getClientId(),
+                origin,
+                begin -> routing.callLeader(
+                        shardId,
+                        new UnaryRequest<>(
+                                token,
+                                OperationServiceGrpc.getBeginChangeMethod(),
+                                begin.setShardId(shardId).build())));
+        return change.start(ticket -> routing.callLeader(
+                        shardId,
+                        new UnaryRequest<>(token, OperationServiceGrpc.getApplyOperationsMethod(), request, ticket)))
                 .thenApply(response -> {
+                    if (response.getSuperseded()) {
+                        throw new ClientException(ClientException.Kind.SUPERSEDED, response.getError());
+                    }
                     if (response.getAppliedCount() < request.getOperationsCount() && !response.getMarketMoved()) {
                         throw new InvalidInputException(response.getError());
                     }

@@ -99,8 +99,7 @@ final class RetryingCall<Q, R> {
 
     private void fail(Status status) {
         RuntimeException exception = switch (status.getCode()) {
-            case INVALID_ARGUMENT, ALREADY_EXISTS, FAILED_PRECONDITION ->
-                new InvalidInputException(ClientException.describe(status));
+            case INVALID_ARGUMENT, ALREADY_EXISTS -> new InvalidInputException(ClientException.describe(status));
             default -> ClientException.of(status);
         };
         connections.runCallback(() -> result.completeExceptionally(exception));

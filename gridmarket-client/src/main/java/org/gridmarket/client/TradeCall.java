@@ -21,7 +21,12 @@ final class TradeCall extends ClientCall.Listener<TradeResponse> {
     TradeCall(ShardStream stream, Connections connections, String address, String token, OpenStream open) {
         this.stream = stream;
         this.address = address;
-        call = connections.startCall(address, token, TradingServiceGrpc.getTradeMethod(), CallOptions.DEFAULT, this);
+        call = connections.startCall(
+                address,
+                Connections.createHeaders(token),
+                TradingServiceGrpc.getTradeMethod(),
+                CallOptions.DEFAULT,
+                this);
         call.sendMessage(TradeRequest.newBuilder().setOpen(open).build());
         call.request(1);
     }

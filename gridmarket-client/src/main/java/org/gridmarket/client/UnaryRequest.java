@@ -1,6 +1,17 @@
 package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
+import org.gridmarket.protocol.v1.ChangeTicket;
+import org.jspecify.annotations.Nullable;
 
-/** A request message with its method and bearer token. */
-record UnaryRequest<Q, R>(String token, MethodDescriptor<Q, R> method, Q message) {}
+/** A request message with its method, its bearer token and, for an operator's change, its ticket. */
+record UnaryRequest<Q, R>(
+        String token,
+        MethodDescriptor<Q, R> method,
+        Q message,
+        @Nullable ChangeTicket ticket) {
+
+    UnaryRequest(String token, MethodDescriptor<Q, R> method, Q message) {
+        this(token, method, message, null);
+    }
+}

@@ -34,6 +34,7 @@ import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventEncoder;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
@@ -156,7 +157,7 @@ final class ScriptedCluster implements AutoCloseable {
     }
 
     private EventBatch.Builder readHistory(long fromPosition) {
-        EventBatchWriter writer = new EventBatchWriter();
+        EventBatchWriter writer = new EventBatchWriter(HistoryEpochs.INITIAL);
         for (int position = (int) fromPosition; position < history.size(); position++) {
             writer.add(position, history.get(position), 0, history.get(position).length);
         }

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControlPlane implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
+    private static final long NOT_PAUSED = -1;
     private static final long RECONCILE_INTERVAL_MILLIS = 500;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -48,7 +49,9 @@ public final class ControlPlane implements AutoCloseable {
     private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
 
-    private volatile boolean paused;
+    /** The node is paused until the control state's resume count exceeds this. */
+    private volatile long pauseResumeCount = NOT_PAUSED;
+
     private volatile boolean serving;
 
     private interface Step {
@@ -93,9 +96,15 @@ public final class ControlPlane implements AutoCloseable {
     }
 
     /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
-    public void setPaused(boolean paused) {
-        this.paused = paused;
-        applyPause();
+    public synchronized void setPaused(boolean paused, long resumeCount) {
+        if (resumeCount >= pauseResumeCount) {
+            pauseResumeCount = paused ? resumeCount : NOT_PAUSED;
+            applyPause();
+        }
+    }
+
+    public boolean isPaused() {
+        return pauseResumeCount >= getView().getState().getResumeCount();
     }
 
     /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
@@ -109,6 +118,10 @@ public final class ControlPlane implements AutoCloseable {
 
     public ControlProposer createProposer() {
         return new ControlProposer(cache, peers);
+    }
+
+    public OperatorChanges createOperatorChanges() {
+        return new OperatorChanges(createProposer(), shardHost);
     }
 
     /** Returns this node's replicas by shard id. */
@@ -135,7 +148,7 @@ public final class ControlPlane implements AutoCloseable {
 
     private NodeStatus describeNode() {
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
-                .setPaused(paused)
+                .setPaused(isPaused())
                 .putAllParameterHashes(listLeaders().stream()
                         .collect(Collectors.toMap(
                                 leader -> leader.getReplica().getShardId(),
@@ -208,6 +221,7 @@ public final class ControlPlane implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The next step repeats a snapshot that failed.
     private synchronized void applyPause() {
+        boolean paused = isPaused();
         for (ShardReplica replica : shardHost.listReplicas()) {
             replica.setPaused(paused);
             ReplicaStatus status = replica.getLog().getStatus();

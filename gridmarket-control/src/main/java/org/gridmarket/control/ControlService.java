@@ -1,22 +1,29 @@
 package org.gridmarket.control;
 
 import com.google.common.base.Suppliers;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.CreateTokenResponse;
 import org.gridmarket.protocol.control.FinishLoadRequest;
@@ -29,6 +36,9 @@ import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.protocol.v1.BeginChangeRequest;
+import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
 
@@ -40,6 +50,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
 
     private final ControlPlane control;
     private final ControlProposer proposer;
+    private final OperatorChanges changes;
     private final GridClient client;
     private final Supplier<CompletableFuture<ClusterStatus>> status;
     private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
@@ -52,6 +63,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         this.control = control;
         this.client = client;
         proposer = control.createProposer();
+        changes = control.createOperatorChanges();
         long cacheMillis =
                 STATUS_CACHE_MILLIS_PER_NODE * control.getView().getNodeIds().size();
         status = Suppliers.memoizeWithExpiration(control::collectStatus, Duration.ofMillis(cacheMillis))::get;
@@ -63,6 +75,15 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             Caller.getCurrent().requireAllDevices();
             return status.get();
         });
+    }
+
+    @Override
+    public void beginChange(BeginChangeRequest request, StreamObserver<ChangeTicket> observer) {
+        long arrivalNanos = System.nanoTime();
+        runOperatorCall(
+                observer,
+                markets -> changes.issueTicket(
+                        request.getAgeMillis() + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos)));
     }
 
     @Override
@@ -110,21 +131,29 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         runOperatorCall(observer, markets -> {
             String secret = Tokens.generateSecret();
             Token token = Tokens.createToken(scope, secret);
-            proposer.updateState(view -> ControlChanges.createToken(view, token));
+            ControlView latest = changeToken(scope.getName(), view -> ControlChanges.createToken(view, token));
+            if (!token.equals(latest.findToken(scope.getName()))) {
+                throw new InvalidInputException("token '" + scope.getName()
+                        + "' was created by an attempt whose answer was lost; revoke it, and create it again");
+            }
             return CreateTokenResponse.newBuilder().setSecret(secret).build();
         });
     }
 
     @Override
     public void revokeToken(RevokeTokenRequest request, StreamObserver<ChangeResponse> observer) {
-        runOperatorCall(observer, markets -> {
-            if (proposer.readLatestView().findToken(request.getName()) == null) {
-                throw Status.NOT_FOUND
-                        .withDescription("token '" + request.getName() + "' is unknown")
-                        .asRuntimeException();
-            }
-            return toResponse(proposer.updateState(view -> ControlChanges.revokeToken(view, request.getName())));
-        });
+        String name = request.getName();
+        runOperatorCall(
+                observer,
+                markets -> toResponse(changeToken(name, view -> {
+                    Statuses.requireFound(view.findToken(name), "token '" + name + "'");
+                    return ControlChanges.revokeToken(view, name);
+                })));
+    }
+
+    private ControlView changeToken(String name, Function<ControlView, ControlChange> planner)
+            throws InterruptedException {
+        return changes.commitChange(List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.TOKEN, name)), planner);
     }
 
     @Override
@@ -140,9 +169,14 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private <T> void runOperatorCall(StreamObserver<T> observer, OperatorCall<T> call) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
-            GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get());
+            Context context = Context.current();
+            long startNanos = System.nanoTime()
+                    - changes.computeCurrentAge(control.getView()).toNanos();
+            GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get())
+                    .withOrigin(new ChangeOrigin(startNanos, context::isCancelled));
             MarketAdministration markets = new MarketAdministration(control, proposer, callerClient.getOperations());
-            return CompletableFuture.supplyAsync(() -> runBlocking(call, markets), executor);
+            return CompletableFuture.supplyAsync(
+                    () -> runBlocking(call, markets), context.fixedContextExecutor(executor));
         });
     }
 
@@ -150,6 +184,11 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         try {
             return call.run(markets);
         } catch (ClientException exception) {
+            if (exception.getKind() == ClientException.Kind.SUPERSEDED) {
+                throw Status.FAILED_PRECONDITION
+                        .withDescription(exception.getMessage())
+                        .asRuntimeException();
+            }
             throw Status.UNAVAILABLE
                     .withDescription(
                             "the change has not reached every shard, so repeat the call: " + exception.getMessage())

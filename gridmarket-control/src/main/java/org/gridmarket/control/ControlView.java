@@ -14,6 +14,7 @@ import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.control.Clock;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
@@ -29,6 +30,7 @@ public final class ControlView {
     public static final int FORMAT_VERSION = 1;
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
+    private static final int MAX_CHANGE_LEDGER_ENTRIES = 4096;
 
     private final ControlState state;
     private final Map<String, Member> membersById;
@@ -61,6 +63,12 @@ public final class ControlView {
         if (change.hasReplacementDelay()) {
             next.setReplacementDelay(change.getReplacementDelay());
         }
+        if (change.hasRecord()) {
+            ChangeLedger changes = createChangeLedger();
+            changes.addRecord(change.getRecord());
+            next.setChanges(changes.captureState());
+        }
+        next.setResumeCount(Math.max(state.getResumeCount(), change.getResumeCount()));
         return new ControlView(next.setVersion(getVersion() + 1)
                 .clearMembers()
                 .addAllMembers(mergeElements(
@@ -78,6 +86,11 @@ public final class ControlView {
                 .setParameters(change.hasParameters() ? change.getParameters() : state.getParameters())
                 .setLoad(change.hasLoad() ? change.getLoad() : state.getLoad())
                 .build());
+    }
+
+    /** Returns a copy of the recent operator changes. */
+    ChangeLedger createChangeLedger() {
+        return new ChangeLedger(state.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
     }
 
     public ControlState getState() {

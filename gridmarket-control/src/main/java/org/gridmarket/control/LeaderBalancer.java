@@ -64,10 +64,11 @@ final class LeaderBalancer {
         } catch (ExecutionException exception) {
             return false;
         }
-        return StatusReports.findReplica(preferredNode, shardId)
-                .filter(replica -> replica.getWaitingFor().isEmpty()
-                        && replica.getTerm() == local.term()
-                        && replica.getAppliedIndex() + MAX_LAG_ENTRIES >= local.appliedIndex())
-                .isPresent();
+        return !preferredNode.getPaused()
+                && StatusReports.findReplica(preferredNode, shardId)
+                        .filter(replica -> replica.getWaitingFor().isEmpty()
+                                && replica.getTerm() == local.term()
+                                && replica.getAppliedIndex() + MAX_LAG_ENTRIES >= local.appliedIndex())
+                        .isPresent();
     }
 }

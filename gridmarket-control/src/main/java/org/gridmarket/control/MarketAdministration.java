@@ -13,9 +13,11 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.v1.ChangeSubject;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -37,7 +39,11 @@ final class MarketAdministration {
 
     /** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
     ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
-        ControlView latest = proposer.updateState(view -> ControlChanges.setParameters(view, overrides));
+        List<ChangeSubject> subjects = overrides.keySet().stream()
+                .map(key -> ChangeSubjects.createSubject(ChangeSubject.Kind.PARAMETER, key))
+                .toList();
+        ControlView latest = control.createOperatorChanges()
+                .commitChange(subjects, view -> ControlChanges.setParameters(view, overrides));
         long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
         while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);

@@ -14,6 +14,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ShardAssignment;
 
@@ -55,6 +56,14 @@ public final class MembershipChanges {
             throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
         }
         return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+    }
+
+    public static ControlChange resume(ControlView view, PauseReference pause) {
+        return view.getState().getResumeCount() != pause.getResumeCount()
+                ? ControlChanges.NONE
+                : ControlChanges.startChange(view)
+                        .setResumeCount(pause.getResumeCount() + 1)
+                        .build();
     }
 
     public static ControlChange setReplacementDelay(ControlView view, ReplacementDelay delay) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -26,7 +27,9 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.shard.ShardLeader;
 
 /** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
-final class StatusReports {
+public final class StatusReports {
+
+    public static final String PAUSED_LEADER = "its leader is paused, and decides nothing";
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
     private StatusReports() {}
@@ -153,6 +156,9 @@ final class StatusReports {
                     && !leader.getMemberNodeIdsList().contains(nodeId)) {
                 problems.add(nodeId + " has not joined yet");
             }
+        }
+        if (leaderNode.getPaused() && shard.getId() != CellLayout.CONTROL_SHARD_ID) {
+            problems.add(PAUSED_LEADER);
         }
         if (shard.getForming()) {
             problems.add("the shard is being created");

@@ -5,17 +5,23 @@ import org.gridmarket.protocol.v1.OrderProto;
 
 /** Builds an {@link EventBatch} from events that are already encoded. It is reusable and not thread-safe. */
 public final class EventBatchWriter {
+    private final HistoryEpochs epochs;
     private final WireWriter writer = new WireWriter();
     private EventBatch.Builder batch = EventBatch.newBuilder();
     private long previousPosition;
+
+    public EventBatchWriter(HistoryEpochs epochs) {
+        this.epochs = epochs;
+    }
 
     /** Makes room for {@code byteCount} more bytes in one step. */
     public void reserveBytes(int byteCount) {
         writer.reserve(byteCount);
     }
 
-    /** Appends the event in the given byte range, which lies at {@code position} in the history. */
-    public void add(long position, byte[] bytes, int offset, int length) {
+    /** Appends the event in the given byte range, which lies at {@code historyOffset}. */
+    public void add(long historyOffset, byte[] bytes, int offset, int length) {
+        long position = epochs.toPosition(historyOffset);
         writer.writeBytesField(OrderProto.DeviceEventList.EVENTS_FIELD_NUMBER, bytes, offset, length);
         batch.addPositionDeltas(position - previousPosition);
         previousPosition = position;

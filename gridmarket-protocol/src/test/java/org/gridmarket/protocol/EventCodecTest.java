@@ -67,7 +67,7 @@ class EventCodecTest {
     @Test
     void carriesPositionsInConsecutiveBatches() throws IOException {
         byte[] bytes = encodeEvent(createDecision(2)).toByteArray();
-        EventBatchWriter writer = new EventBatchWriter();
+        EventBatchWriter writer = new EventBatchWriter(HistoryEpochs.INITIAL);
         for (long position : List.of(0L, 1L << 40)) {
             writer.add(position, bytes, 0, bytes.length);
             writer.add(position + 90, bytes, 0, bytes.length);

@@ -1,23 +1,17 @@
 package org.gridmarket.shard;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
-import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.protocol.v1.OperationProto;
-import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
-import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.replication.ReplicaDirectories;
@@ -31,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EntryApplier {
     private static final int TICKS_PER_CHECKPOINT = 4;
+    private static final int MAX_CHANGE_LEDGER_ENTRIES = 16_384;
     private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
             .setLastSettlementPosition(DeviceEvent.NO_POSITION)
             .build();
@@ -40,7 +35,10 @@ public final class EntryApplier {
     private final ShardObserver observer;
     private final MarketShard markets;
     private final ShardHandoff handoff;
+    private final ChangeLedger changes;
+    private final OperationExecutor operationExecutor;
     private final BatchExecutor batchExecutor;
+    private HistoryEpochs epochs;
     private long tickCount;
     private int recoveryCount;
     private long monotonicMillis;
@@ -56,7 +54,10 @@ public final class EntryApplier {
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
-        this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
+        this.changes = new ChangeLedger(header.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
+        this.epochs = new HistoryEpochs(header.getEpochStartPositionsList());
+        this.handoff = new ShardHandoff(header.getHandoff(), markets, changes, output);
+        this.operationExecutor = new OperationExecutor(markets, handoff, changes, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
         this.tickCount = header.getTickCount();
         this.recoveryCount = header.getRecoveryCount();
@@ -97,6 +98,7 @@ public final class EntryApplier {
             monotonicMillis = entry.getMonotonicMillis();
             if (ReplicaDirectories.countRecoveries(term) > recoveryCount) {
                 recoveryCount = ReplicaDirectories.countRecoveries(term);
+                epochs = epochs.startEpoch(output.getRecords().getEndPosition());
                 markets.beginRecovery();
                 observer.onRecovery(markets.getQueries().getMarketMillis());
             }
@@ -106,6 +108,10 @@ public final class EntryApplier {
         }
     }
 
+    HistoryEpochs getEpochs() {
+        return epochs;
+    }
+
     public ShardView getView() {
         return new ShardView(
                 markets.getQueries(),
@@ -113,6 +119,7 @@ public final class EntryApplier {
                 monotonicMillis,
                 tickCount,
                 output.getRecords().getEndPosition(),
+                epochs,
                 output.getLastSettlementPosition(),
                 output.getSettledBeforeMillis());
     }
@@ -124,6 +131,8 @@ public final class EntryApplier {
                 .setTickCount(tickCount)
                 .setHandoff(handoff.captureState())
                 .setRecoveryCount(recoveryCount)
+                .setChanges(changes.captureState())
+                .addAllEpochStartPositions(epochs.startOffsets())
                 .build();
     }
 
@@ -138,7 +147,8 @@ public final class EntryApplier {
             }
         }
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
-        entry.getOperationBatchesList().forEach(batch -> operationResults.add(applyOperations(batch)));
+        entry.getOperationBatchesList()
+                .forEach(batch -> operationResults.add(operationExecutor.execute(batch, recoveryCount)));
         long tickStartNanos = System.nanoTime();
         boolean isTick = entry.getTick() && guard.admitNext();
         if (isTick) {
@@ -164,40 +174,6 @@ public final class EntryApplier {
                 stateHash,
                 commandStartNanos - tickStartNanos,
                 commandNanos);
-    }
-
-    private ApplyOperationsResponse applyOperations(OperationBatch batch) {
-        if (batch.hasHandoffStep()) {
-            applyHandoffStep(batch.getHandoffStep());
-        }
-        ApplyOperationsResponse.Builder result = ApplyOperationsResponse.newBuilder();
-        for (ByteString bytes : batch.getOperationsList()) {
-            if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
-                return result.setError(InputGuard.QUARANTINE_MESSAGE).build();
-            }
-            try {
-                Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
-                if (operation instanceof Operation.OnMarket onMarket && handoff.hasDeparted(onMarket.marketId())) {
-                    return result.setMarketMoved(true)
-                            .setError("market '" + onMarket.marketId() + "' has left this shard")
-                            .build();
-                }
-                markets.apply(operation);
-                output.onOperation(operation, bytes);
-            } catch (InvalidInputException | InvalidProtocolBufferException exception) {
-                return result.setError(String.valueOf(exception.getMessage())).build();
-            }
-            result.setAppliedCount(result.getAppliedCount() + 1);
-        }
-        return result.build();
-    }
-
-    private void applyHandoffStep(HandoffStep step) {
-        if (guard.admitNext()) {
-            handoff.applyStep(step);
-        } else {
-            handoff.skipStep(step);
-        }
     }
 
     /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */

@@ -32,10 +32,14 @@ public final class ShardHost implements AutoCloseable {
     private static final long UNCONFIRMED_CLOCK_POLL_MILLIS = 100;
     private static final long HASH_REPORT_MILLIS = 1000;
 
+    /** Covers the difference between two leaders' clocks, so that a change never seems older than one that preceded it. */
+    private static final long CHANGE_AGE_TOLERANCE_MILLIS = 100;
+
     private final Path shardsDirectory;
     private final NodeTransport transport;
     private final ReplicationHost replication;
     private final NodeContext node;
+    private final double clockSpeed;
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
 
     public ShardHost(
@@ -68,6 +72,7 @@ public final class ShardHost implements AutoCloseable {
         this.shardsDirectory = shardsDirectory;
         this.transport = transport;
         this.replication = replication;
+        this.clockSpeed = clockDefinition.speed();
         MarketClock clock = MarketClock.create(clockDefinition, time);
         ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
         ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
@@ -139,6 +144,17 @@ public final class ShardHost implements AutoCloseable {
     /** Returns the running replicas by ascending shard id. */
     public List<ShardReplica> listReplicas() {
         return List.copyOf(replicasByShardId.values());
+    }
+
+    /** Returns the market time of an operator's change that is {@code ageMillis} old in real time. */
+    public long computeChangeStartMillis(long ageMillis) {
+        long nowMillis = node.clock()
+                .findMarketMillis()
+                .orElseThrow(() -> new ReplicationException(
+                        ReplicationException.Reason.UNAVAILABLE,
+                        "the node has not yet agreed market time with a peer"));
+        double speed = node.routing().isClockStarted() ? clockSpeed : 0;
+        return nowMillis - (long) (speed * Math.max(0, ageMillis - CHANGE_AGE_TOLERANCE_MILLIS));
     }
 
     public MarketClock getClock() {

@@ -90,7 +90,7 @@ public final class ShardReplica {
         this.paused = paused;
     }
 
-    boolean isPaused() {
+    public boolean isPaused() {
         return paused;
     }
 

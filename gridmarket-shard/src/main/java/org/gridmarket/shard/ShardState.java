@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
@@ -22,13 +23,15 @@ public final class ShardState {
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
+    private volatile HistoryEpochs epochs;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
         this.handoff = applier.getView().handoff();
         this.parameters = applier.getView().queries().getParameters();
+        this.epochs = applier.getEpochs();
         this.history = history;
-        this.deviceHistory = new DeviceHistory(history);
+        this.deviceHistory = new DeviceHistory(history, this::getEpochs);
     }
 
     public HandoffProgress getHandoffProgress() {
@@ -42,6 +45,10 @@ public final class ShardState {
     /** Returns the parameters as of the last applied entry. It takes no lock. */
     public MarketParameters getParameters() {
         return parameters;
+    }
+
+    public HistoryEpochs getEpochs() {
+        return epochs;
     }
 
     public History getHistory() {
@@ -78,6 +85,7 @@ public final class ShardState {
             EntryApplier current = requireApplier();
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
+            epochs = current.getEpochs();
             history.append(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.shard.handoff.ShardHandoff;
 
 /**
@@ -20,6 +21,7 @@ public record ShardView(
         long monotonicMillis,
         long tickCount,
         long historyPosition,
+        HistoryEpochs epochs,
         long lastSettlementPosition,
         long settledBeforeMillis) {
 

@@ -38,6 +38,7 @@ final class Failures {
             case UNAUTHENTICATED -> HttpException.unauthenticated(message);
             case PERMISSION_DENIED -> HttpException.permissionDenied(message);
             case NOT_FOUND -> HttpException.notFound(message);
+            case SUPERSEDED -> new HttpException(HttpStatus.CONFLICT_409, "superseded", message);
             case EXPIRED -> HttpException.expired(message);
             case OVERLOADED ->
                 new HttpException(HttpStatus.TOO_MANY_REQUESTS_429, "overloaded", message)

@@ -8,27 +8,39 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.history.HistoryReader;
 import org.gridmarket.shard.history.RecordKind;
 
 /** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
 final class EventSubscription {
+    private final ShardState state;
     private final Caller caller;
     private final Set<String> feederIds;
     private volatile long position;
     private boolean positionVerified;
 
-    EventSubscription(Caller caller, SubscribeEvents request, long endPosition) {
+    EventSubscription(Caller caller, SubscribeEvents request, ShardState state) {
+        long endPosition = state.getHistory().getEndPosition();
         Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
+        this.state = state;
         this.caller = caller;
         this.feederIds = Set.copyOf(request.getFeederIdsList());
-        this.position = request.hasFromPosition() ? request.getFromPosition() : endPosition;
+        this.position = request.hasFromPosition() ? HistoryEpochs.toOffset(request.getFromPosition()) : endPosition;
         this.positionVerified = position == endPosition;
-        Limits.checkRange("from position", position, 0, Long.MAX_VALUE);
+        Limits.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
+        if (state.getEpochs().isLost(request.getFromPosition())) {
+            throw Status.OUT_OF_RANGE
+                    .withDescription(
+                            "from position " + request.getFromPosition()
+                                    + " follows events that a restore or a forced recovery lost; read the devices' schedules again, and subscribe from the present")
+                    .asRuntimeException();
+        }
         if (position > endPosition) {
             // The position may be right, if this node has been replaced as leader and does not know it yet.
             throw Status.UNAVAILABLE
@@ -56,7 +68,8 @@ final class EventSubscription {
             }
             positionVerified = true;
         }
-        EventBatchWriter events = new EventBatchWriter();
+        HistoryEpochs epochs = state.getEpochs();
+        EventBatchWriter events = new EventBatchWriter(epochs);
         long nextPosition = position;
         Predicate<String> feederFilter = this::includesFeeder;
         while (nextPosition < limitPosition) {
@@ -70,8 +83,8 @@ final class EventSubscription {
                 position = reader.getNextPosition();
                 return events.finish()
                         .setMove(record.getMove())
-                        .setMovePosition(nextPosition)
-                        .setWatermark(position)
+                        .setMovePosition(epochs.toPosition(nextPosition))
+                        .setWatermark(epochs.toPosition(position))
                         .build();
             }
             if (reader.getKind() == RecordKind.EVENT
@@ -81,7 +94,7 @@ final class EventSubscription {
             nextPosition = reader.getNextPosition();
         }
         position = nextPosition;
-        return events.finish().setWatermark(nextPosition).build();
+        return events.finish().setWatermark(epochs.toPosition(nextPosition)).build();
     }
 
     private boolean includesFeeder(String feederId) {

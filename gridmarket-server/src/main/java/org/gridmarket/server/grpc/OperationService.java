@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.BeginChangeRequest;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 import org.gridmarket.protocol.v1.log.OperationBatch;
@@ -28,6 +32,14 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     }
 
     @Override
+    public void beginChange(BeginChangeRequest request, StreamObserver<ChangeTicket> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireOperator();
+            return issueTicket(host.requireLeader(request.getShardId()), request.getAgeMillis());
+        });
+    }
+
+    @Override
     public void applyOperations(ApplyOperationsRequest request, StreamObserver<ApplyOperationsResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
@@ -39,18 +51,37 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             List<String> deviceIds = request.getOperationsList().stream()
                     .flatMap(OperationService::streamEnrolledIds)
                     .toList();
-            return guard.runExclusively(
-                    request.getShardId(),
-                    deviceIds,
-                    feederIdsByDeviceId ->
-                            applyUpToDuplicate(leader, request.getOperationsList(), feederIdsByDeviceId));
+            return obtainTicket(leader)
+                    .thenCompose(ticket -> guard.runExclusively(
+                            request.getShardId(),
+                            deviceIds,
+                            feederIdsByDeviceId -> applyUpToDuplicate(
+                                    leader, ticket, request.getOperationsList(), feederIdsByDeviceId)));
         });
+    }
+
+    private CompletableFuture<ChangeTicket> obtainTicket(ShardLeader leader) {
+        ChangeTicket ticket = ChangeTickets.findCurrent();
+        Context call = Context.current();
+        return ticket != null
+                ? CompletableFuture.completedFuture(ticket)
+                : issueTicket(leader, 0).whenComplete((issued, failure) -> ChangeTickets.checkNotCancelled(call));
+    }
+
+    private CompletableFuture<ChangeTicket> issueTicket(ShardLeader leader, long ageMillis) {
+        long startMillis = host.computeChangeStartMillis(ageMillis);
+        return offerBatch(
+                        leader, OperationBatch.newBuilder().setIssuesOrder(true).build())
+                .thenApply(response -> ChangeTickets.createTicket(response.getIssuedOrder(), startMillis));
     }
 
     /** @param feederIdsByDeviceId the devices that other shards hold */
     private static CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
-            ShardLeader leader, List<OperationProto.Operation> operations, Map<String, String> feederIdsByDeviceId) {
-        OperationBatch.Builder batch = OperationBatch.newBuilder();
+            ShardLeader leader,
+            ChangeTicket ticket,
+            List<OperationProto.Operation> operations,
+            Map<String, String> feederIdsByDeviceId) {
+        OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
         for (OperationProto.Operation operation : operations) {
             Optional<String> duplicateId = streamEnrolledIds(operation)
                     .filter(feederIdsByDeviceId::containsKey)

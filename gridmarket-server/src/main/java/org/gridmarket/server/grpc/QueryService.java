@@ -171,7 +171,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                     + " settlement rows on one shard; request a shorter one");
         }
         ListSettlementResponse.Builder response = ListSettlementResponse.newBuilder()
-                .setHistoryPosition(view.historyPosition())
+                .setHistoryPosition(view.epochs().toPosition(view.historyPosition()))
                 .setNextFromMillis(rows.isEmpty() ? skipEmptySlots(leader, toMillis) : toMillis);
         rows.forEach(row -> response.addRows(MarketViewCodec.encode(row)));
         return response.build();
@@ -198,7 +198,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                 .setMarketMillis(view.queries().getMarketMillis())
                 .setParameters(NetworkCodec.encode(view.queries().getParameters()))
                 .addAllMarketIds(view.queries().listMarketIds())
-                .setHistoryPosition(view.historyPosition())
+                .setHistoryPosition(view.epochs().toPosition(view.historyPosition()))
                 .build();
     }
 

@@ -47,12 +47,8 @@ final class ResponseComposer {
 
     ResponseComposer(ShardLeader leader, Caller caller, OpenStream request) {
         this.leader = leader;
-        this.events = request.hasEvents()
-                ? new EventSubscription(
-                        caller,
-                        request.getEvents(),
-                        leader.getState().getHistory().getEndPosition())
-                : null;
+        this.events =
+                request.hasEvents() ? new EventSubscription(caller, request.getEvents(), leader.getState()) : null;
         this.quotes = request.getQuoteMarketIdsCount() > 0
                 ? new QuoteSubscription(leader, request.getQuoteMarketIdsList())
                 : null;
@@ -138,7 +134,7 @@ final class ResponseComposer {
     }
 
     private EventBatch.Builder readDecisions(HistoryReader reader, BatchOutcome outcome) throws IOException {
-        EventBatchWriter writer = new EventBatchWriter();
+        EventBatchWriter writer = new EventBatchWriter(leader.getState().getEpochs());
         writer.reserveBytes(Math.toIntExact(outcome.endPosition() - outcome.startPosition()));
         for (long position = outcome.startPosition();
                 position < outcome.endPosition();
@@ -149,7 +145,7 @@ final class ResponseComposer {
         EventBatch.Builder decisions = writer.finish();
         if (events != null && events.getPosition() == outcome.startPosition()) {
             events.skipTo(outcome.endPosition());
-            decisions.setWatermark(outcome.endPosition());
+            decisions.setWatermark(leader.getState().getEpochs().toPosition(outcome.endPosition()));
         }
         return decisions;
     }

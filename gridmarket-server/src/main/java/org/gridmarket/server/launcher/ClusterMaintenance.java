@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.StatusReports;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.AddNodesRequest;
@@ -25,6 +26,7 @@ import org.gridmarket.protocol.control.NodeReference;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardStatus;
@@ -105,15 +107,23 @@ public final class ClusterMaintenance {
 
     /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. */
     public void pauseCluster() throws InterruptedException {
-        List<String> problems = setPaused(true);
+        ClusterStatus status = readStatus();
+        List<String> problems = status.getShardsList().stream()
+                .flatMap(shard -> shard.getProblemsList().stream())
+                .filter(problem -> !problem.equals(StatusReports.PAUSED_LEADER))
+                .toList();
         if (!problems.isEmpty()) {
             throw new ClusterException("the cluster cannot pause while " + problems.get(0));
         }
+        setPaused(status, readPauseReference(), true);
         monitor.awaitStatus(ClusterMaintenance::listMissingSnapshots);
     }
 
+    /** Resumes the reachable nodes at once. Any other node resumes when it next receives the control state. */
     public void resumeCluster() {
-        setPaused(false);
+        PauseReference pause = readPauseReference();
+        callMethod(MaintenanceGrpc.getResumeMethod(), pause);
+        setPaused(readStatus(), pause, false);
     }
 
     CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
@@ -139,21 +149,20 @@ public final class ClusterMaintenance {
         return Futures.await(ClusterMonitor.requestStatus(client));
     }
 
-    /** Pauses nothing unless every shard is complete, and returns the reasons. */
-    private List<String> setPaused(boolean paused) {
-        ClusterStatus status = readStatus();
-        List<String> problems = status.getShardsList().stream()
-                .flatMap(shard -> shard.getProblemsList().stream())
-                .toList();
-        if (!paused || problems.isEmpty()) {
-            status.getNodesList().stream()
-                    .filter(NodeStatus::getReachable)
-                    .map(node -> callNode(
-                            node.getMember().getId(), NodeRequest.newBuilder().setSetPaused(paused)))
-                    .toList()
-                    .forEach(Futures::await);
-        }
-        return problems;
+    private PauseReference readPauseReference() {
+        return PauseReference.newBuilder()
+                .setResumeCount(readState().getResumeCount())
+                .build();
+    }
+
+    private void setPaused(ClusterStatus status, PauseReference pause, boolean paused) {
+        status.getNodesList().stream()
+                .filter(NodeStatus::getReachable)
+                .map(node -> callNode(
+                        node.getMember().getId(),
+                        NodeRequest.newBuilder().setSetPaused(paused).setPause(pause)))
+                .toList()
+                .forEach(Futures::await);
     }
 
     private static List<String> listMissingSnapshots(ClusterStatus status) {

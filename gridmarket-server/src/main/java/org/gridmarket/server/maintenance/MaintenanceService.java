@@ -1,7 +1,9 @@
 package org.gridmarket.server.maintenance;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.gridmarket.control.ControlPlane;
@@ -9,6 +11,7 @@ import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MembershipChanges;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlState;
@@ -17,7 +20,9 @@ import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeReference;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
 
@@ -60,7 +65,17 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
 
     @Override
     public void setReplacementDelay(ReplacementDelay delay, StreamObserver<ChangeResponse> observer) {
-        runChange(observer, () -> proposer.updateState(view -> MembershipChanges.setReplacementDelay(view, delay)));
+        runChange(
+                observer,
+                () -> control.createOperatorChanges()
+                        .commitChange(
+                                List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.REPLACEMENT_DELAY, "")),
+                                view -> MembershipChanges.setReplacementDelay(view, delay)));
+    }
+
+    @Override
+    public void resume(PauseReference pause, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> proposer.updateState(view -> MembershipChanges.resume(view, pause)));
     }
 
     @Override
@@ -99,6 +114,6 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
                                 .asRuntimeException();
                     }
                 },
-                executor);
+                Context.currentContextExecutor(executor));
     }
 }

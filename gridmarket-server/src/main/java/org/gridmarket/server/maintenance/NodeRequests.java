@@ -102,7 +102,12 @@ public final class NodeRequests implements AutoCloseable {
                 return reservations.findDevices(shards.requireLeader(search.getShardId()), search.getDeviceIdsList());
             }
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
-            case SET_PAUSED -> control.setPaused(request.getSetPaused());
+            case SET_PAUSED ->
+                control.setPaused(
+                        request.getSetPaused(),
+                        request.hasPause()
+                                ? request.getPause().getResumeCount()
+                                : control.getView().getState().getResumeCount());
             case READ_EXPORT -> readChunk(request.getReadExport(), response);
             case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());
             case KIND_NOT_SET -> throw new InvalidInputException("the node request has no known kind");

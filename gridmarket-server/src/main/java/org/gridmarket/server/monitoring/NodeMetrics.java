@@ -37,8 +37,10 @@ public final class NodeMetrics implements NodeMonitor {
     @Override
     public List<String> listReadinessProblems() {
         return host.listReplicas().stream()
-                .filter(replica -> !isReady(replica.getLog().getStatus()))
-                .map(replica -> "the replica of shard " + replica.getShardId() + " is not ready")
+                .filter(replica ->
+                        replica.isPaused() || !isReady(replica.getLog().getStatus()))
+                .map(replica -> "the replica of shard " + replica.getShardId()
+                        + (replica.isPaused() ? " is paused" : " is not ready"))
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.access.ConnectionLimiter;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.GrpcConnections;
 import org.gridmarket.server.grpc.ShardServices;
@@ -55,6 +56,7 @@ final class GrpcServer implements AutoCloseable {
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 // The last interceptor runs first.
+                .intercept(new ChangeTickets())
                 .intercept(rates)
                 .intercept(connections)
                 .intercept(authentication)

@@ -16,12 +16,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
@@ -158,11 +162,15 @@ class MaintenanceTest {
     void restoredClusterHasTheBackupsOrdersAndNewQuoteVersions() throws Exception {
         ClusterBackup backup = new ClusterBackup(directory.resolve("backup"));
         long lostQuoteVersion;
+        Map<Integer, Long> keptPosition;
+        Map<Integer, Long> lostPosition;
         try (LocalCluster cluster = InProcessCluster.start(directory.resolve("old"), 3, SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             placeOrder(client, "kept");
+            keptPosition = readHistoryPosition(client);
             backup.writeBackup(new ClusterMaintenance(client));
             placeOrder(client, "lost");
+            lostPosition = readHistoryPosition(client);
             lostQuoteVersion = client.getQueries().getQuote("north-1").join().version();
             GridClient reader = TestClusters.createToken(
                     client, TokenScope.newBuilder().setName("reader").setRole(TokenScope.Role.READ_ONLY));
@@ -187,6 +195,18 @@ class MaintenanceTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             placeOrder(client, "new");
             assertThat(listOrderIds(client)).containsExactlyInAnyOrder("kept", "new");
+            assertThatThrownBy(() -> client.subscribeEvents(
+                                    EventSelection.fromPositions(lostPosition), (shardId, event) -> {})
+                            .getCompletion()
+                            .join())
+                    .hasMessageContaining("a restore or a forced recovery lost");
+            Set<String> orderIds = ConcurrentHashMap.newKeySet();
+            client.subscribeEvents(
+                            EventSelection.fromPositions(keptPosition),
+                            (shardId, event) -> orderIds.add(event.getOrderId()))
+                    .awaitPositions(readHistoryPosition(client))
+                    .join();
+            assertThat(orderIds).contains("new");
             assertThat(client.getQueries().getQuote("north-1").join().version())
                     .isGreaterThan(lostQuoteVersion + 1_000_000);
             new ClusterMaintenance(client).pauseCluster();
@@ -323,6 +343,11 @@ class MaintenanceTest {
         awaitCondition()
                 .until(() -> client.getQueries().getDevice("ev-1").join().orders().stream()
                         .noneMatch(order -> order.schedule().isEmpty()));
+    }
+
+    private static Map<Integer, Long> readHistoryPosition(GridClient client) {
+        int shardId = client.getQueries().getRoutingTable().join().getShardId("north-1");
+        return Map.of(shardId, client.getQueries().getShard(shardId).join().historyPosition());
     }
 
     private static List<String> listOrderIds(GridClient client) {

@@ -12,6 +12,7 @@ import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardHandoff {
     private final MarketShard markets;
+    private final ChangeLedger changes;
     private final HandoffOutput output;
     private final Set<String> departedMarketIds;
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
@@ -46,7 +48,8 @@ public final class ShardHandoff {
     private volatile long minRoutingVersion;
     private volatile long expiredBeforeMillis;
 
-    public ShardHandoff(HandoffState state, MarketShard markets, HandoffOutput output) {
+    public ShardHandoff(HandoffState state, MarketShard markets, ChangeLedger changes, HandoffOutput output) {
+        this.changes = changes;
         this.markets = markets;
         this.output = output;
         departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
@@ -177,7 +180,9 @@ public final class ShardHandoff {
     private HandoffPackage createPackage(MarketMove move) {
         ShardQueries queries = markets.getQueries();
         long settledBeforeMillis = output.flushSettlement();
-        HandoffPackage.Builder contents = HandoffPackage.newBuilder().setSettledBeforeMillis(settledBeforeMillis);
+        HandoffPackage.Builder contents = HandoffPackage.newBuilder()
+                .setSettledBeforeMillis(settledBeforeMillis)
+                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())));
         MoveRecord.Builder record = contents.getRecordBuilder()
                 .setMove(move.toBuilder().setSourcePosition(output.getHistoryPosition()))
                 .setQuoteVersion(queries.getQuoteVersion());
@@ -248,6 +253,7 @@ public final class ShardHandoff {
                 .setHasExpiredEvents(progress.getHasExpiredEvents())
                 .build());
         marketImport.commit();
+        changes.importRecords(contents.getChangesList());
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
         adjustments.subtractRows(contents.getOpenRowsList());
         output.raiseSettledBeforeMillis(contents.getSettledBeforeMillis());

@@ -4,8 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.EventBatch;
 
 /**
@@ -19,6 +21,7 @@ public final class DeviceHistory {
     private static final int MAX_CACHED_POSITIONS = 20_000;
 
     private final History history;
+    private final Supplier<HistoryEpochs> epochs;
     private final Cache<Key, Long> cachedPositions =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_POSITIONS).build();
 
@@ -34,7 +37,8 @@ public final class DeviceHistory {
         T runFrom(long position) throws IOException;
     }
 
-    public DeviceHistory(History history) {
+    public DeviceHistory(History history, Supplier<HistoryEpochs> epochs) {
+        this.epochs = epochs;
         this.history = history;
     }
 
@@ -66,7 +70,7 @@ public final class DeviceHistory {
 
     private EventBatch readEvents(Key last, long fromPosition, long firstSequence) throws IOException {
         long[] positions = new long[Math.toIntExact(last.sequence() - firstSequence + 1)];
-        EventBatchWriter events = new EventBatchWriter();
+        EventBatchWriter events = new EventBatchWriter(epochs.get());
         try (HistoryReader reader = HistoryReader.createRandom(history)) {
             long position = seekSequence(reader, last, fromPosition);
             for (int index = positions.length - 1; index >= 0; index--) {

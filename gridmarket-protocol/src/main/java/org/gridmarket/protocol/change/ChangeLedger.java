@@ -1,0 +1,164 @@
+package org.gridmarket.protocol.change;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.gridmarket.protocol.v1.ChangeLedgerState;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.ChangeTicket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's recent operator changes. It recognizes a repeated change, and one that a later change has superseded. It is
+ * deterministic and not thread-safe.
+ *
+ * <p>A change is sent only after its ticket was issued. One that begins after another has ended, even by a timeout,
+ * therefore has the later ticket, whatever the clocks say. Start times order the rest: a change that waited for its
+ * ticket while a later one executed.
+ */
+public final class ChangeLedger {
+
+    /** A few large changes must not expire the tickets of those that run beside them. */
+    private static final int MIN_RECORD_COUNT = 64;
+
+    private final int maxEntryCount;
+    private final Map<Long, ChangeRecord> recordsByTicketId = new HashMap<>();
+    private final Deque<ChangeRecord> records = new ArrayDeque<>();
+    private final Map<Key, Deque<Write>> writesByKey = new HashMap<>();
+    private @Nullable ChangeTicket evicted;
+    private long lastIssuedOrder;
+    private int entryCount;
+
+    private record Key(ChangeSubject.Kind kind, String name) {}
+
+    private record Write(ChangeTicket ticket, ChangeSubject subject) {}
+
+    /** @param maxEntryCount how many records and subjects to keep, in total */
+    public ChangeLedger(ChangeLedgerState state, int maxEntryCount) {
+        this.maxEntryCount = maxEntryCount;
+        evicted = state.hasEvicted() ? state.getEvicted() : null;
+        lastIssuedOrder = state.getLastIssuedOrder();
+        state.getRecordsList().forEach(this::addRecord);
+    }
+
+    public ChangeLedgerState captureState() {
+        ChangeLedgerState.Builder state =
+                ChangeLedgerState.newBuilder().addAllRecords(records).setLastIssuedOrder(lastIssuedOrder);
+        return (evicted == null ? state : state.setEvicted(evicted)).build();
+    }
+
+    /** Returns an order above {@code floor} and above all that were issued before. */
+    public long issueOrder(long floor) {
+        lastIssuedOrder = Math.max(lastIssuedOrder, floor) + 1;
+        return lastIssuedOrder;
+    }
+
+    public @Nullable ChangeRecord findRecord(ChangeTicket ticket) {
+        return recordsByTicketId.get(ticket.getId());
+    }
+
+    /** Returns why the change with {@code ticket} must not write {@code subjects}, or null if it may. */
+    public @Nullable String findConflict(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        if (evicted != null && isLater(evicted, ticket)) {
+            return "the change is older than the shard's record of changes, so it cannot execute now;"
+                    + " read the present value, and repeat the call if it is still needed";
+        }
+        for (ChangeSubject subject : subjects) {
+            Deque<Write> writes = writesByKey.get(new Key(getConflictingKind(subject.getKind()), subject.getName()));
+            if (writes != null
+                    && writes.stream()
+                            .anyMatch(write -> overlaps(write.subject(), subject) && isLater(write.ticket(), ticket))) {
+                return "the "
+                        + subject.getKind().name().toLowerCase(Locale.ROOT).replace('_', ' ') + " change"
+                        + (subject.getName().isEmpty() ? "" : " of '" + subject.getName() + "'")
+                        + " did not execute, because a later change has superseded it";
+            }
+        }
+        return null;
+    }
+
+    public void addRecord(ChangeRecord record) {
+        records.add(record);
+        recordsByTicketId.put(record.getTicket().getId(), record);
+        for (ChangeSubject subject : record.getSubjectsList()) {
+            writesByKey
+                    .computeIfAbsent(getKey(subject), key -> new ArrayDeque<>(1))
+                    .add(new Write(record.getTicket(), subject));
+        }
+        entryCount += 1 + record.getSubjectsCount();
+        while (entryCount > maxEntryCount && records.size() > MIN_RECORD_COUNT) {
+            evictRecord(records.remove());
+        }
+    }
+
+    /** Returns what the destination of a move must know about the changes of {@code marketIds}. */
+    public List<ChangeRecord> exportRecords(Set<String> marketIds) {
+        return records.stream()
+                .map(record -> ChangeRecord.newBuilder()
+                        .setTicket(record.getTicket())
+                        .addAllSubjects(record.getSubjectsList().stream()
+                                .filter(subject -> marketIds.contains(subject.getName()))
+                                .toList())
+                        .build())
+                .filter(record -> record.getSubjectsCount() > 0)
+                .toList();
+    }
+
+    /** Adds exported records. They supersede the tickets that this shard has issued so far, and answer no repeat. */
+    public void importRecords(List<ChangeRecord> exported) {
+        for (ChangeRecord record : exported) {
+            addRecord(record.toBuilder()
+                    .setTicket(record.getTicket().toBuilder().clearId().setOrder(issueOrder(0)))
+                    .build());
+        }
+    }
+
+    private void evictRecord(ChangeRecord record) {
+        ChangeTicket ticket = record.getTicket();
+        recordsByTicketId.remove(ticket.getId());
+        for (ChangeSubject subject : record.getSubjectsList()) {
+            writesByKey.computeIfPresent(getKey(subject), (key, writes) -> {
+                writes.remove();
+                return writes.isEmpty() ? null : writes;
+            });
+        }
+        entryCount -= 1 + record.getSubjectsCount();
+        ChangeTicket previous = Objects.requireNonNullElse(evicted, ticket);
+        evicted = ChangeTicket.newBuilder()
+                .setOrder(Math.max(previous.getOrder(), ticket.getOrder()))
+                .setStartMillis(Math.max(previous.getStartMillis(), ticket.getStartMillis()))
+                .build();
+    }
+
+    private static boolean isLater(ChangeTicket executed, ChangeTicket candidate) {
+        boolean hasLaterOrder = executed.getOrder() >= candidate.getOrder();
+        if (executed.getClientId() == 0 || executed.getClientId() != candidate.getClientId()) {
+            return hasLaterOrder || executed.getStartMillis() > candidate.getStartMillis();
+        }
+        long leadNanos = executed.getClientStartNanos() - candidate.getClientStartNanos();
+        return leadNanos == 0 ? hasLaterOrder : leadNanos > 0;
+    }
+
+    private static boolean overlaps(ChangeSubject first, ChangeSubject second) {
+        return first.getFirst() <= second.getLast() && second.getFirst() <= first.getLast();
+    }
+
+    /** Two enrolments commute, and so do two removals. */
+    private static ChangeSubject.Kind getConflictingKind(ChangeSubject.Kind kind) {
+        return switch (kind) {
+            case ENROLMENT -> ChangeSubject.Kind.REMOVAL;
+            case REMOVAL -> ChangeSubject.Kind.ENROLMENT;
+            default -> kind;
+        };
+    }
+
+    private static Key getKey(ChangeSubject subject) {
+        return new Key(subject.getKind(), subject.getName());
+    }
+}

@@ -1,0 +1,111 @@
+package org.gridmarket.protocol.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
+
+import java.util.List;
+import java.util.Set;
+import org.gridmarket.protocol.v1.ChangeLedgerState;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.ChangeTicket;
+import org.junit.jupiter.api.Test;
+
+class ChangeLedgerTest {
+
+    private final ChangeLedger ledger = new ChangeLedger(ChangeLedgerState.getDefaultInstance(), 200);
+
+    @Test
+    void laterOrderSupersedesWhateverTheClocksSay() {
+        execute(createTicket(2, 1000), createLimit("f", 0, 9));
+
+        assertThat(ledger.findConflict(createTicket(1, 5000), createLimit("f", 9, 20)))
+                .contains("limit change of 'f'");
+        assertThat(ledger.findConflict(createTicket(3, 1000), createLimit("f", 9, 20)))
+                .isNull();
+    }
+
+    @Test
+    void laterStartSupersedesAChangeThatWaitedForItsTicket() {
+        execute(createTicket(1, 1000), createLimit("f", 0, 9));
+
+        assertThat(ledger.findConflict(createTicket(2, 999), createLimit("f", 0, 9)))
+                .isNotNull();
+    }
+
+    @Test
+    void changesOfOneClientFollowThatClientsClock() {
+        ChangeTicket first = createTicket(2, 1001).toBuilder()
+                .setClientId(7)
+                .setClientStartNanos(10)
+                .build();
+        ChangeTicket second = createTicket(1, 1000).toBuilder()
+                .setClientId(7)
+                .setClientStartNanos(11)
+                .build();
+        execute(first, createLimit("f", 0, 9));
+        execute(second, createLimit("g", 0, 9));
+
+        assertThat(ledger.findConflict(second, createLimit("f", 0, 9))).isNull();
+        assertThat(ledger.findConflict(first, createLimit("g", 0, 9))).isNotNull();
+    }
+
+    @Test
+    void disjointAndCommutingChangesExecuteInAnyOrder() {
+        List<ChangeSubject> enrolment = List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.ENROLMENT, "f"));
+        execute(createTicket(2, 0), createLimit("f", 0, 9));
+        execute(createTicket(3, 0), enrolment);
+        ChangeTicket earlier = createTicket(1, 0);
+
+        assertThat(ledger.findConflict(earlier, createLimit("f", 10, 19))).isNull();
+        assertThat(ledger.findConflict(earlier, createLimit("g", 0, 9))).isNull();
+        assertThat(ledger.findConflict(earlier, enrolment)).isNull();
+        assertThat(ledger.findConflict(earlier, List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.REMOVAL, "f"))))
+                .isNotNull();
+    }
+
+    @Test
+    void evictedChangeCannotExecuteAgainAfterASnapshot() {
+        ChangeTicket first = createTicket(1, 0);
+        execute(first, createLimit("f", 0, 9));
+        for (int order = 2; order <= 101; order++) {
+            execute(createTicket(order, 0), createLimit("g", 0, 9));
+        }
+        ChangeLedger restored = new ChangeLedger(ledger.captureState(), 200);
+
+        assertThat(restored.findRecord(first)).isNull();
+        assertThat(restored.findConflict(first, createLimit("f", 0, 9))).contains("older than");
+        assertThat(restored.findConflict(createTicket(50, 0), createLimit("f", 0, 9)))
+                .isNull();
+        assertThat(restored.captureState()).isEqualTo(ledger.captureState());
+    }
+
+    @Test
+    void changesFollowAMovedMarket() {
+        execute(createTicket(900, 1000), createLimit("f", 0, 9));
+        ChangeLedger destination = new ChangeLedger(ChangeLedgerState.getDefaultInstance(), 200);
+        ChangeTicket beforeMove = createTicket(destination.issueOrder(0), 1000);
+
+        destination.importRecords(ledger.exportRecords(Set.of("f")));
+
+        assertThat(destination.findConflict(beforeMove, createLimit("f", 0, 9))).isNotNull();
+        assertThat(destination.findConflict(createTicket(destination.issueOrder(0), 999), createLimit("f", 0, 9)))
+                .isNotNull();
+        assertThat(destination.findConflict(createTicket(destination.issueOrder(0), 1001), createLimit("f", 0, 9)))
+                .isNull();
+    }
+
+    private void execute(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        ledger.addRecord(ChangeRecord.newBuilder()
+                .setTicket(ticket)
+                .addAllSubjects(subjects)
+                .build());
+    }
+
+    private static List<ChangeSubject> createLimit(String marketId, long first, long last) {
+        return List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.LIMIT, marketId).toBuilder()
+                .setFirst(first)
+                .setLast(last)
+                .build());
+    }
+}

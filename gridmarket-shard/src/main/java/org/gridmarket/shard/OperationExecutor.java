@@ -1,0 +1,108 @@
+package org.gridmarket.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.change.ChangeLedger;
+import org.gridmarket.protocol.change.ChangeSubjects;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.shard.handoff.ShardHandoff;
+
+/** Decodes and executes a batch of operations, at most once for each ticket and never after a later change. */
+final class OperationExecutor {
+
+    /** Each restore or forced recovery skips the orders that lost entries may have issued. */
+    private static final int ORDER_BITS_PER_RECOVERY = 40;
+
+    private final MarketShard markets;
+    private final ShardHandoff handoff;
+    private final ChangeLedger changes;
+    private final InputGuard guard;
+    private final OutputCollector output;
+
+    OperationExecutor(
+            MarketShard markets, ShardHandoff handoff, ChangeLedger changes, InputGuard guard, OutputCollector output) {
+        this.markets = markets;
+        this.handoff = handoff;
+        this.changes = changes;
+        this.guard = guard;
+        this.output = output;
+    }
+
+    ApplyOperationsResponse execute(OperationBatch batch, int recoveryCount) {
+        if (batch.hasHandoffStep()) {
+            applyHandoffStep(batch.getHandoffStep());
+        }
+        if (batch.getIssuesOrder()) {
+            return ApplyOperationsResponse.newBuilder()
+                    .setIssuedOrder(changes.issueOrder((long) recoveryCount << ORDER_BITS_PER_RECOVERY))
+                    .build();
+        }
+        ChangeRecord executed = batch.hasTicket() ? changes.findRecord(batch.getTicket()) : null;
+        if (executed != null) {
+            return parseResponse(executed);
+        }
+        ChangeRecord.Builder record = ChangeRecord.newBuilder().setTicket(batch.getTicket());
+        ApplyOperationsResponse response = applyOperations(batch, record);
+        if (batch.hasTicket()) {
+            changes.addRecord(record.setResponse(response.toByteString()).build());
+        }
+        return response;
+    }
+
+    private ApplyOperationsResponse applyOperations(OperationBatch batch, ChangeRecord.Builder record) {
+        ApplyOperationsResponse.Builder result = ApplyOperationsResponse.newBuilder();
+        for (ByteString bytes : batch.getOperationsList()) {
+            if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
+                return result.setError(InputGuard.QUARANTINE_MESSAGE).build();
+            }
+            try {
+                OperationProto.Operation message = OperationProto.Operation.parseFrom(bytes);
+                Operation operation = OperationCodec.decode(message);
+                if (operation instanceof Operation.OnMarket onMarket && handoff.hasDeparted(onMarket.marketId())) {
+                    return result.setMarketMoved(true)
+                            .setError("market '" + onMarket.marketId() + "' has left this shard")
+                            .build();
+                }
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message);
+                String conflict = batch.hasTicket() ? changes.findConflict(batch.getTicket(), subjects) : null;
+                if (conflict != null) {
+                    return result.setSuperseded(true).setError(conflict).build();
+                }
+                markets.apply(operation);
+                output.onOperation(operation, bytes);
+                record.addAllSubjects(subjects);
+            } catch (InvalidInputException | InvalidProtocolBufferException exception) {
+                return result.setError(String.valueOf(exception.getMessage())).build();
+            }
+            result.setAppliedCount(result.getAppliedCount() + 1);
+        }
+        return result.build();
+    }
+
+    private void applyHandoffStep(HandoffStep step) {
+        if (guard.admitNext()) {
+            handoff.applyStep(step);
+        } else {
+            handoff.skipStep(step);
+        }
+    }
+
+    private static ApplyOperationsResponse parseResponse(ChangeRecord record) {
+        try {
+            return ApplyOperationsResponse.parseFrom(record.getResponse());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException(
+                    "the recorded response of change " + record.getTicket().getId() + " is malformed", exception);
+        }
+    }
+}
