@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -102,14 +101,8 @@ class GoldenSnapshotTest {
     }
 
     private static List<ByteBuffer> readChunks() throws IOException {
-        List<ByteBuffer> chunks = new ArrayList<>();
         try (InputStream stream = new GZIPInputStream(Files.newInputStream(FILE))) {
-            for (ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes()); bytes.hasRemaining(); ) {
-                byte[] chunk = new byte[bytes.getInt()];
-                bytes.get(chunk);
-                chunks.add(ByteBuffer.wrap(chunk));
-            }
+            return Snapshots.splitChunks(stream.readAllBytes());
         }
-        return chunks;
     }
 }

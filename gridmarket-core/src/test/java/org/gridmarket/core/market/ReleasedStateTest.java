@@ -1,0 +1,130 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.RecordingOutput;
+import org.gridmarket.core.fixture.ReleaseFixture;
+import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.order.EventType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the markets of the {@link ReleaseFixture}. */
+class ReleasedStateTest {
+    private static final long LAST_DEADLINE_MILLIS =
+            Instant.parse("2030-01-17T23:00:00Z").toEpochMilli();
+    private static final long NEW_TERM = 100;
+
+    private final RecordingOutput output = new RecordingOutput();
+    private final List<MarketShard> shards = new ArrayList<>();
+    private final List<RecordedEvent> events = new ArrayList<>();
+    private List<Map<String, String>> expectedOrders;
+    private List<Map<String, String>> expectedSettlement;
+    private long monotonicMillis;
+
+    @BeforeEach
+    void restoreShards(@TempDir Path directory) throws IOException, InterruptedException {
+        ReleaseFixture.extractTo(directory);
+        try (Stream<Path> files = Files.walk(directory.resolve("backup"))) {
+            for (Path file :
+                    files.filter(path -> path.endsWith("markets")).sorted().toList()) {
+                List<ByteBuffer> chunks = Snapshots.splitChunks(Files.readAllBytes(file));
+                // The first chunk is the replica's header, and the last is empty.
+                shards.add(MarketShard.restore(chunks.subList(1, chunks.size() - 1), output));
+            }
+            expectedOrders = ReleaseFixture.readRows(directory.resolve("expected/orders.csv"));
+            expectedSettlement = ReleaseFixture.readRows(directory.resolve("expected/settlement.csv"));
+        }
+        assertThat(shards).hasSize(3);
+    }
+
+    @Test
+    void keepsOrdersAndFairnessHistory() {
+        assertThat(expectedOrders).isNotEmpty().allSatisfy(row -> {
+            String deviceId = row.get("device_id");
+            var explanation = findQueries(deviceId).findExplanation(deviceId, row.get("order_id"));
+            assertThat(explanation.order().filledWh()).isEqualTo(Long.parseLong(row.get("filled_wh")));
+            assertThat(explanation.homeShortfallPpm())
+                    .isCloseTo(Integer.parseInt(row.get("home_shortfall_ppm")), within(1000));
+        });
+    }
+
+    @Test
+    void keepsAccountsAndParameters() {
+        long charges = shards.stream()
+                .flatMap(shard -> shard.getQueries().listSettlement(0, Long.MAX_VALUE).stream())
+                .mapToLong(row -> row.money().charged().longValueExact())
+                .sum();
+
+        assertThat(Units.toPounds(charges))
+                .isEqualByComparingTo(expectedSettlement.stream()
+                        .map(row -> new BigDecimal(row.get("charged_gbp")))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add));
+        assertThat(shards.get(0).getQueries().getParameters().get(Parameter.MAX_ORDERS_PER_DEVICE))
+                .isEqualTo(17);
+    }
+
+    @Test
+    void storesTheStateInThePresentFormat() {
+        for (MarketShard shard : shards) {
+            List<ByteBuffer> chunks = Snapshots.takeSnapshot(shard);
+            assertThat(Snapshots.takeSnapshot(MarketShard.restore(chunks, output)))
+                    .isEqualTo(chunks);
+        }
+    }
+
+    @Test
+    void fillsQueuedOrdersAndCurtailsNothing() {
+        long startMillis = shards.get(0).getQueries().getMarketMillis();
+        for (long millis = startMillis;
+                millis <= LAST_DEADLINE_MILLIS;
+                millis += Duration.ofSeconds(20).toMillis()) {
+            runTick(millis);
+        }
+
+        assertThat(events).extracting(RecordedEvent::type).doesNotContain(EventType.CURTAILED);
+        assertThat(events)
+                .filteredOn(event -> event.type() == EventType.FILLED)
+                .extracting(RecordedEvent::feederId)
+                .contains("north-1", "north-2", "south-1");
+    }
+
+    private void runTick(long marketMillis) {
+        monotonicMillis += MarketShard.TICK_MILLIS;
+        for (MarketShard shard : shards) {
+            shard.advanceClock(NEW_TERM, marketMillis, monotonicMillis);
+            shard.tick();
+        }
+        for (Object value : output.drainOutputs()) {
+            if (value instanceof RecordingOutput.Message message) {
+                shards.forEach(shard -> shard.deliver(List.of(message.toMarketMessage())));
+            } else if (value instanceof RecordedEvent event) {
+                events.add(event);
+            }
+        }
+    }
+
+    private ShardQueries findQueries(String deviceId) {
+        return shards.stream()
+                .map(MarketShard::getQueries)
+                .filter(queries -> queries.findDevice(deviceId) != null)
+                .findFirst()
+                .orElseThrow();
+    }
+}

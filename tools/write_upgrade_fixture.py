@@ -1,0 +1,209 @@
+#!/usr/bin/env python3
+"""Runs a release for 26 market hours, and stores its data for the upgrade tests of later releases.
+
+    tools/write_upgrade_fixture.py /opt/gridmarket-0.1.0/bin/gridmarket fixtures/release-0.1.0.tar.xz
+
+The archive holds `paused/` (a cluster after `cluster pause`), its `backup/`, `unpaused/` (the same cluster, restarted
+and then stopped without a pause), and in `expected/` what the release's API answered during the pause.
+"""
+
+import argparse
+import csv
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+START = datetime(2030, 1, 15, 17, tzinfo=UTC)
+# The ports are part of the stored state. These lie below the ephemeral range, and below the range of other tests.
+BASE_PORT = 9310
+FEEDER_IDS = ["north-1", "north-2", "south-1"]
+HOME_IDS = [f"{feeder_id}-home-{index}" for feeder_id in FEEDER_IDS for index in range(3)]
+SERVICE_LEVELS = ["gold", "silver", "bronze"]
+NETWORK = """node_id,parent_id,kind,import_limit_kw,export_limit_kw
+gsp,,gsp,60,60
+north,gsp,substation,20,20
+south,gsp,substation,30,30
+north-1,north,feeder,12,12
+north-2,north,feeder,12,12
+south-1,south,feeder,12,12
+"""
+
+
+def format_time(hours: float) -> str:
+    return (START + timedelta(hours=hours)).isoformat()
+
+
+def write_scenario(directory: Path) -> None:
+    directory.mkdir()
+    (directory / "network.csv").write_text(NETWORK)
+    devices = ["device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw"]
+    for home_id in HOME_IDS:
+        feeder_id = home_id.split("-home")[0]
+        devices += [
+            f"{home_id}-ev,{home_id},{feeder_id},ev,7,0",
+            f"{home_id}-battery,{home_id},{feeder_id},battery,5,5",
+        ]
+    (directory / "devices.csv").write_text("\n".join(devices) + "\n")
+    supply = ["published_at,gsp_id,start,price_per_mwh,quantity_kw"]
+    supply += [f"{format_time(0)},gsp,{format_time(slot / 2)},{80 + slot % 48},60" for slot in range(70)]
+    (directory / "supply.csv").write_text("\n".join(supply) + "\n")
+
+
+class Cluster:
+    """A local cluster of the release, in the working directory."""
+
+    def __init__(self, program: Path) -> None:
+        self.program = program
+
+    def run_command(self, *arguments: str) -> None:
+        environment = os.environ | {"GRIDMARKET_CLUSTER": "cluster/cluster.json"}
+        subprocess.run([self.program, "cluster", *arguments], check=True, env=environment)
+
+    def read_cluster_file(self) -> Any:
+        return json.loads(Path("cluster/cluster.json").read_text())
+
+    def call_api(self, target: str, body: object = None, method: str | None = None, accept: str = "*/*") -> str:
+        cluster = self.read_cluster_file()
+        request = urllib.request.Request(
+            cluster["nodes"][0]["httpUrl"] + target,
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": "Bearer " + cluster["operatorToken"], "Accept": accept},
+            method=method,
+        )
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return str(response.read().decode())
+
+    def get_json(self, target: str) -> Any:
+        return json.loads(self.call_api(target))
+
+    def wait_until(self, hours: float) -> None:
+        while datetime.fromisoformat(self.get_json("/v1/clock")["time"]) < START + timedelta(hours=hours):
+            time.sleep(0.1)
+
+    def send_command(self, device_id: str, command: dict[str, object]) -> None:
+        sequence = self.get_json(f"/v1/devices/{device_id}")["nextSequence"]
+        self.call_api(f"/v1/devices/{device_id}/commands", command | {"sequence": sequence})
+
+    def place_orders(self, order_id: str, start_hours: float, deadline_hours: float) -> None:
+        """Each vehicle asks for its full power throughout, which exceeds the limits. Each battery sells a little."""
+        terms: dict[str, object] = {
+            "action": "place",
+            "orderId": order_id,
+            "earliestStart": format_time(start_hours),
+            "deadline": format_time(deadline_hours),
+        }
+        energy_kwh = 7 * (deadline_hours - start_hours)
+        for index, home_id in enumerate(HOME_IDS):
+            terms["serviceLevel"] = SERVICE_LEVELS[index % 3]
+            self.send_command(f"{home_id}-battery", terms | {"side": "sell", "energyKwh": 2, "maxPowerKw": 2})
+            self.send_command(f"{home_id}-ev", terms | {"side": "buy", "energyKwh": energy_kwh, "maxPowerKw": 7})
+
+    def set_limit(self, market_id: str, limit_kw: float, start_hours: float, end_hours: float) -> None:
+        period = {"start": format_time(start_hours), "end": format_time(end_hours)}
+        self.call_api(f"/v1/markets/{market_id}/limits", {"importLimitKw": limit_kw, "exportLimitKw": 12} | period)
+
+
+def run_market(cluster: Cluster) -> None:
+    cluster.call_api("/v1/parameters", {"max_orders_per_device": 17}, "PATCH")
+    cluster.call_api("/v1/markets/south/margin", {"marginKw": 1})
+    cluster.place_orders("evening", 2, 6)
+    cluster.wait_until(1.5)
+    cluster.set_limit("north-1", 1, 3, 5)
+    cluster.wait_until(10)
+    cluster.place_orders("morning", 13, 16)
+    cluster.send_command("south-1-home-0-ev", {"action": "cancel", "orderId": "morning"})
+    for shard_id in (1, 2):
+        cluster.run_command("move", "south-1", "--to-shard", str(shard_id))
+    cluster.wait_until(24.5)
+    tranches = [{"pricePerMwh": 90, "quantityKw": 15}, {"pricePerMwh": 140, "quantityKw": 45}]
+    slots = [{"start": format_time(slot / 2), "tranches": tranches} for slot in range(70, 120)]
+    cluster.call_api("/v1/markets/gsp/supply", {"slots": slots})
+    base_load = [{"start": format_time(slot / 2), "loadKw": 2} for slot in range(52, 120)]
+    cluster.call_api("/v1/markets/south-1/base-load", {"baseLoad": base_load})
+    cluster.place_orders("evening", 50, 54)
+    cluster.wait_until(25.5)
+    cluster.set_limit("north-1", 1, 51, 53)
+    cluster.send_command("north-1-home-0-battery", {"action": "cancel", "orderId": "evening"})
+    cluster.wait_until(26)
+
+
+def write_expected_answers(cluster: Cluster, directory: Path) -> None:
+    targets = ["/v1/tokens"] + [f"/v1/homes/{home_id}/statement" for home_id in HOME_IDS]
+    order_rows: list[list[object]] = [["device_id", "order_id", "filled_wh", "home_shortfall_ppm"]]
+    for home_id in HOME_IDS:
+        for device in cluster.get_json(f"/v1/homes/{home_id}/devices")["devices"]:
+            target = f"/v1/devices/{device['deviceId']}"
+            targets += [target, target + "/events"]
+            for order in device["orders"]:
+                explanation = cluster.get_json(f"{target}/orders/{order['orderId']}/explanation")
+                shortfall_ppm = round(explanation["homeShortfallPercent"] * 10_000)
+                order_rows.append(
+                    [device["deviceId"], order["orderId"], round(order["filledKwh"] * 1000), shortfall_ppm]
+                )
+    (directory / "responses.json").write_text(
+        "{" + ",\n".join(f"{json.dumps(target)}: {cluster.call_api(target)}" for target in targets) + "}\n"
+    )
+    with (directory / "orders.csv").open("w") as file:
+        csv.writer(file, lineterminator="\n").writerows(order_rows)
+    settlement = cluster.call_api("/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z", accept="text/csv")
+    (directory / "settlement.csv").write_text(settlement)
+
+
+def copy_cluster(cluster: Cluster, directory: Path) -> None:
+    """Copies the stopped cluster without its process ids and absolute paths."""
+    shutil.copytree("cluster", directory, ignore=shutil.ignore_patterns("node.log", "node.lock"))
+    cluster_file = cluster.read_cluster_file()
+    keys = ["id", "httpUrl", "grpcAddress"]
+    cluster_file["nodes"] = [{key: node[key] for key in keys} for node in cluster_file["nodes"]]
+    (directory / "cluster.json").write_text(json.dumps(cluster_file))
+
+
+def write_fixture(cluster: Cluster, clock_speed: int, directory: Path) -> None:
+    (directory / "expected").mkdir(parents=True)
+    write_scenario(Path("scenario"))
+    start = ["start", "--data-directory=cluster", "--jvm-option=-Xms128m"]
+    cluster.run_command(*start, "--scenario=scenario", f"--base-port={BASE_PORT}", f"--clock-speed={clock_speed}")
+    token = cluster.call_api("/v1/tokens", {"name": "north", "role": "aggregator", "deviceIdPrefixes": ["north-"]})
+    (directory / "expected/token.json").write_text(token)
+    run_market(cluster)
+    cluster.run_command("pause")
+    write_expected_answers(cluster, directory / "expected")
+    cluster.run_command("backup", "--output-directory", str(directory / "backup"))
+    cluster.run_command("stop", "--data-directory=cluster")
+    copy_cluster(cluster, directory / "paused")
+
+    cluster.run_command(*start)
+    cluster.place_orders("late", 56, 57)
+    for node in cluster.read_cluster_file()["nodes"]:
+        os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(2)
+    copy_cluster(cluster, directory / "unpaused")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("output_file", type=Path)
+    parser.add_argument("--clock-speed", type=int, default=240, help="also applies after the upgrade")
+    arguments = parser.parse_args()
+    cluster = Cluster(arguments.program.resolve())
+    output_file = arguments.output_file.resolve()
+    with tempfile.TemporaryDirectory() as work_directory:
+        os.chdir(work_directory)
+        try:
+            write_fixture(cluster, arguments.clock_speed, Path("fixture"))
+        finally:
+            cluster.run_command("stop", "--data-directory=cluster")
+        shutil.move(shutil.make_archive("fixture", "xztar", "fixture"), output_file)
+
+
+if __name__ == "__main__":
+    main()
