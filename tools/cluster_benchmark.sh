@@ -19,9 +19,8 @@ script_path=$(readlink -f "${BASH_SOURCE[0]}")
 script_directory=$(dirname "$script_path")
 scenario_start=2027-01-12T18:00:00Z
 warm_up_timeout_seconds=1800
-# The generator's own collector pauses and page faults would count as the cluster's latency.
-generator_java_options=(-XX:+UseShenandoahGC -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 -XX:+AlwaysPreTouch
-  -XX:+UseTransparentHugePages)
+# A load host has nothing else to run.
+generator_java_options="-XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:ErgoHeapSizeLimit=0"
 
 exit_with_error() {
   echo "error: $1" >&2
@@ -61,8 +60,8 @@ run_host() {
     fi
     exec "$java" "@$work_directory/node/jvm.options" "${java_options[@]}" -jar "$jar" node "$work_directory/node"
   elif host_number=$(find_host_number "$host" load-hosts); then
-    exec "$java" "${generator_java_options[@]}" "${java_options[@]}" \
-      -jar "$jar" bench --cluster "$script_directory/cluster/cluster.json" \
+    GRIDMARKET_JAVA_OPTIONS="$generator_java_options ${GRIDMARKET_JAVA_OPTIONS:-}" \
+      exec "$script_directory/program/bin/gridmarket" bench --cluster "$script_directory/cluster/cluster.json" \
       --partition "$host_number/$(wc -l <"$script_directory/load-hosts")" --output "$work_directory/part-$host_number.json" "$@"
   fi
   exit_with_error "host '$host' is in neither server-hosts nor load-hosts of $script_directory"

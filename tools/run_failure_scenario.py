@@ -97,6 +97,11 @@ def run_herd(options: argparse.Namespace, name: str, rate: int, core_count: int,
     data_directory = options.work_directory / f"{name}-cores-{core_count}-rate-{rate}"
     result_file = data_directory.with_suffix(".json")
     arguments = [
+        # One client that never gives up offers the nodes more than they can queue.
+        "--clients=1",
+        "--timeout-seconds=300",
+        "--max-pending-commands=2000000",
+        "--herd-kind=rate",
         f"--rate={rate}",
         f"--seed={options.seed}",
         f"--first-core={options.first_core}",

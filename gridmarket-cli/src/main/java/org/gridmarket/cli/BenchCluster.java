@@ -138,7 +138,11 @@ final class BenchCluster {
     }
 
     BenchResult runOnLocalNodes(
-            BenchScenario scenario, Path outputDirectory, Consumer<String> progressListener, Run run)
+            BenchScenario scenario,
+            long clockStartMillis,
+            Path outputDirectory,
+            Consumer<String> progressListener,
+            Run run)
             throws IOException, InterruptedException {
         checkOptions();
         List<Integer> cores = CpuCores.listAllowedCores().stream()
@@ -158,7 +162,7 @@ final class BenchCluster {
         Path directory =
                 dataDirectory != null ? dataDirectory : Files.createTempDirectory(outputDirectory, "bench-data-");
         try (LocalCluster cluster = LocalCluster.start(
-                createOptions(directory, scenario)
+                createOptions(directory, clockStartMillis)
                         .withJvmOptions(listJvmOptions(assignment.isPresent()))
                         .withCpuLists(
                                 assignment.map(CoreAssignment::nodeCpuLists).orElse(List.of())),
@@ -183,12 +187,12 @@ final class BenchCluster {
         return options;
     }
 
-    private LocalClusterOptions createOptions(Path directory, BenchScenario scenario) {
+    private LocalClusterOptions createOptions(Path directory, long clockStartMillis) {
         return LocalClusterOptions.create(directory)
                 .withNodeCount(nodeCount)
                 .withBasePort(basePort)
                 .withTls(tls)
-                .withClock(new ClockDefinition(true, scenario.getStartMillis(), 1));
+                .withClock(new ClockDefinition(true, clockStartMillis, 1));
     }
 
     private BenchResult measureCluster(ClusterFile cluster, boolean pinned, Run run) throws InterruptedException {

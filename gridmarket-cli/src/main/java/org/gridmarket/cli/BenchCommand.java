@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
@@ -14,8 +13,8 @@ import org.gridmarket.simulation.bench.BenchReport;
 import org.gridmarket.simulation.bench.BenchResult;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.Benchmark;
-import org.gridmarket.simulation.bench.LoadProfile;
 import org.gridmarket.simulation.bench.Probes;
+import org.gridmarket.simulation.bench.Workload;
 import org.gridmarket.simulation.fleet.Partition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,11 +35,17 @@ final class BenchCommand implements Callable<Integer> {
         @Option(names = "--devices", paramLabel = "N", description = "The number of devices, each with a live order.")
         private int deviceCount = 100_000;
 
+        @Option(
+                names = "--clients",
+                paramLabel = "N",
+                description = "The number of clients, each with its own token, connections, event feed and devices.")
+        private int clientCount = 100;
+
         @Option(names = "--seed", paramLabel = "N", description = "The random seed of the grid and the commands.")
         private long seed = 1;
 
         BenchScenario createScenario() {
-            return new BenchScenario(deviceCount, seed);
+            return new BenchScenario(deviceCount, clientCount, seed);
         }
     }
 
@@ -77,40 +82,15 @@ final class BenchCommand implements Callable<Integer> {
     @Mixin
     private GridOptions grid = new GridOptions();
 
-    @Option(
-            names = "--rate",
-            paramLabel = "R",
-            split = ",",
-            description =
-                    "Commands per second, over all load machines. Several rates divide the measured period into steps.")
-    private List<Integer> rates = List.of(10_000);
+    @Mixin
+    private BenchWorkload workloadOptions = new BenchWorkload();
 
     @Option(
-            names = "--warm-up-rate",
-            paramLabel = "R",
-            description = "The rate of the warm-up. By default it is the first --rate.")
-    private @Nullable Integer warmUpRate;
-
-    @Option(names = "--duration-seconds", paramLabel = "S", description = "The length of the measured period.")
-    private int durationSeconds = 30;
-
-    @Option(
-            names = "--warm-up-seconds",
+            names = "--set-up-seconds",
             paramLabel = "S",
-            description = "The load before the measured period. It is reported separately.")
-    private int warmUpSeconds = 30;
-
-    @Option(names = "--herd-seconds", paramLabel = "S", description = "The length of a herd; 0 for none.")
-    private int herdSeconds;
-
-    @Option(names = "--herd-factor", paramLabel = "N", description = "The multiple of the rate during the herd.")
-    private int herdFactor = 10;
-
-    @Option(
-            names = "--herd-start-seconds",
-            paramLabel = "S",
-            description = "The herd's offset in the measured period. By default it is centred.")
-    private @Nullable Integer herdStartSeconds;
+            description = "The market time that local nodes get to fill the book, if the run has a slot boundary."
+                    + " By default, 15 s and 1 s per 40,000 devices.")
+    private @Nullable Integer setUpSeconds;
 
     @Mixin
     private ReportOptions output = new ReportOptions();
@@ -130,17 +110,9 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (rates.isEmpty()) {
-            throw new InvalidInputException("--rate needs at least one number");
-        }
-        LoadProfile profile = new LoadProfile(
-                Objects.requireNonNullElse(warmUpRate, rates.get(0)),
-                rates,
-                warmUpSeconds,
-                durationSeconds,
-                herdFactor,
-                Objects.requireNonNullElse(herdStartSeconds, (durationSeconds - herdSeconds) / 2),
-                herdSeconds);
+        Workload workload = workloadOptions.createWorkload();
+        long clockStartMillis = workload.computeClockStartMillis(
+                Objects.requireNonNullElse(setUpSeconds, 15 + grid.deviceCount / 40_000));
         Partition partition = Partition.parseText(partitionText);
         if (partition.count() > 1 && clusterFilePath == null) {
             throw new InvalidInputException("--partition " + partitionText + " needs --cluster");
@@ -148,13 +120,12 @@ final class BenchCommand implements Callable<Integer> {
         Path outputDirectory = output.createDirectory();
         BenchScenario scenario = grid.createScenario();
         BenchCluster.Run run = (cluster, servers, serverPids) -> {
-            try (Benchmark benchmark =
-                    new Benchmark(scenario, profile, partition, ClientOptions.of(cluster), this::printProgress)) {
+            try (Benchmark benchmark = new Benchmark(scenario, workload, partition, cluster, this::printProgress)) {
                 return benchmark.run(servers, serverPids);
             }
         };
         BenchResult result = clusterFilePath == null
-                ? nodes.runOnLocalNodes(scenario, outputDirectory, this::printProgress, run)
+                ? nodes.runOnLocalNodes(scenario, clockStartMillis, outputDirectory, this::printProgress, run)
                 : nodes.runOnCluster(ClusterFile.read(clusterFilePath), scenario, partition, this::printProgress, run);
         return writeReport(new BenchReport(scenario, result), output);
     }
@@ -168,7 +139,7 @@ final class BenchCommand implements Callable<Integer> {
 
     @Command(
             name = "merge",
-            description = "Merges the results of all load machines, and checks the limits that span them.")
+            description = "Merges the results of all load machines, and checks the limits and the settlement.")
     int mergeResults(
             @Parameters(paramLabel = "FILE", arity = "1..*", description = "The result of each partition.")
                     List<Path> paths,

@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.gridmarket.client.ClientOptions;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
@@ -22,9 +21,12 @@ import org.gridmarket.shard.clock.ClockDefinition;
 import org.gridmarket.simulation.bench.BenchReport;
 import org.gridmarket.simulation.bench.BenchScenario;
 import org.gridmarket.simulation.bench.Benchmark;
+import org.gridmarket.simulation.bench.ClientSettings;
 import org.gridmarket.simulation.bench.CoreAssignment;
+import org.gridmarket.simulation.bench.Disturbances;
 import org.gridmarket.simulation.bench.LoadProfile;
 import org.gridmarket.simulation.bench.Servers;
+import org.gridmarket.simulation.bench.Workload;
 import org.gridmarket.simulation.fleet.Partition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,15 +34,30 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BenchCommandTest {
+    /** 1,600 commands on average, with a price herd and a wind drop. */
+    private static final Workload WORKLOAD = new Workload(
+            new LoadProfile(200, 0, 4, 5, 2, 1),
+            new Disturbances(true, Disturbances.NONE, 1, Disturbances.NONE),
+            ClientSettings.DEFAULTS);
+
     @TempDir
     Path directory;
 
     @Test
     void mergesTwoLoadMachinesOverTlsWhileALeaderStops() throws Exception {
         Path scenarioDirectory = directory.resolve("scenario");
-        assertThat(runBench("scenario", "--devices", "400", "--seed", "7", "--output-directory", scenarioDirectory))
+        assertThat(runBench(
+                        "scenario",
+                        "--devices",
+                        "400",
+                        "--clients",
+                        "5",
+                        "--seed",
+                        "7",
+                        "--output-directory",
+                        scenarioDirectory))
                 .isZero();
-        BenchScenario scenario = new BenchScenario(400, 7);
+        BenchScenario scenario = new BenchScenario(400, 5, 7);
         LocalClusterOptions options = LocalClusterOptions.create(directory.resolve("cluster"))
                 .withMode(LocalClusterOptions.Mode.IN_PROCESS)
                 .withTls(true)
@@ -93,11 +110,7 @@ class BenchCommandTest {
             }
         };
         try (Benchmark benchmark = new Benchmark(
-                scenario,
-                new LoadProfile(400, 0, 4, 1, 0, 0),
-                new Partition(number, 2),
-                ClientOptions.of(cluster.getClusterFile()),
-                progressListener)) {
+                scenario, WORKLOAD, new Partition(number, 2), cluster.getClusterFile(), progressListener)) {
             new BenchReport(scenario, benchmark.run(new Servers(3, 1, false, true), List.of())).write(path);
         } finally {
             measuring.countDown();
@@ -117,6 +130,7 @@ class BenchCommandTest {
         assertThat(merged.get("commands").asInt()).isCloseTo(1600, within(200));
         assertThat(merged.get("liveOrders").asInt()).isGreaterThan(400);
         assertThat(merged.get("energyServedPercent").asDouble()).isStrictlyBetween(0.0, 100.0);
+        assertThat(merged.at("/herd/movedSchedulePercent").asDouble()).isPositive();
         assertThat(merged.get("timeSeries")).hasSize(4);
         assertThat(merged.fieldNames())
                 .toIterable()

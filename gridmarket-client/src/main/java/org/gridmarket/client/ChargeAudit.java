@@ -2,6 +2,7 @@ package org.gridmarket.client;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,12 +33,32 @@ public final class ChargeAudit {
         }
     }
 
+    /** Adds a net charge that another audit has received. */
+    public void addCharge(String nodeId, long slotStartMillis, long amount) {
+        getNetCharges(nodeId).addTo(slotStartMillis, amount);
+    }
+
+    /** Returns the net charges by node and slot start, less any settlement that was subtracted. */
+    public Map<String, Map<Long, Long>> getUnsettledCharges() {
+        return Collections.unmodifiableMap(netChargesByNodeId);
+    }
+
     /**
      * Ends the audit. {@code rows} must cover exactly the events received, apart from those of {@code otherFeederIds}.
      *
      * @return the number of accounts and slots that were compared
      */
     public long compare(List<SettlementRow> rows, Set<String> otherFeederIds) {
+        int slotCount = subtractSettlement(rows);
+        netChargesByNodeId.keySet().removeAll(otherFeederIds);
+        netChargesByNodeId.forEach((nodeId, differences) ->
+                checkAllZero(differences, "at node '" + nodeId + "', fills exceed settlement"));
+        return slotCount
+                + netChargesByNodeId.values().stream().mapToLong(Map::size).sum();
+    }
+
+    /** Subtracts {@code rows} from the net charges, checks that each slot balances, and returns the number of slots. */
+    public int subtractSettlement(List<SettlementRow> rows) {
         Long2LongOpenHashMap imbalances = new Long2LongOpenHashMap();
         for (SettlementRow row : rows) {
             Money money = row.money();
@@ -45,12 +66,8 @@ public final class ChargeAudit {
             getNetCharges(row.nodeId()).addTo(row.slotStartMillis(), -netCharge);
             imbalances.addTo(row.slotStartMillis(), money.computeImbalance().longValueExact());
         }
-        netChargesByNodeId.keySet().removeAll(otherFeederIds);
-        netChargesByNodeId.forEach((nodeId, differences) ->
-                checkAllZero(differences, "at node '" + nodeId + "', fills exceed settlement"));
         checkAllZero(imbalances, "the settlement is out of balance");
-        return imbalances.size()
-                + netChargesByNodeId.values().stream().mapToLong(Map::size).sum();
+        return imbalances.size();
     }
 
     private void checkAllZero(Map<Long, Long> differencesBySlot, String description) {

@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Violations;
 
@@ -17,21 +21,25 @@ public final class BenchReport {
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
     private static final String RAW_FIELD = "raw";
     private static final double TARGET_P99_MILLIS = 100;
+    private static final int WINDOW_SECONDS = 10;
+    private static final int SATURATED_CPU_PERCENT = 90;
 
     private final BenchResult result;
     private final Measurements measurements;
     private final LoadProfile load;
     private final Period measured;
+    private final List<Period> windows;
     private final Violations finalViolations = new Violations();
 
-    /** If {@code result} covers all load machines, this also checks the limits of the nodes that span shards. */
+    /** If {@code result} covers all load machines, this also checks the limits and the settlement. */
     public BenchReport(BenchScenario scenario, BenchResult result) {
         this.result = result;
         measurements = result.measurements;
-        load = result.settings.load();
-        measured = Period.sum(measurements.seconds().subList(load.warmUpSeconds(), load.computeTotalSeconds()));
+        load = result.settings.workload().load();
+        measured = sumSeconds(0, load.durationSeconds());
+        windows = listWindows(0, load.durationSeconds());
         if (result.coversAllPartitions()) {
-            LimitAudit.checkFinalSchedule(scenario, measurements.flows(), finalViolations);
+            result.finalState.checkLimitsAndCharges(scenario, finalViolations);
         }
     }
 
@@ -63,7 +71,9 @@ public final class BenchReport {
 
     /** Returns whether every command got a decision and no check failed. A slow run can still be correct. */
     public boolean isCorrect() {
-        return countViolations() == 0 && Period.sum(measurements.seconds()).failures == 0;
+        return countViolations() == 0
+                && Period.sum(measurements.seconds()).failures == 0
+                && getTotal(Total.FAILED_OPERATIONS) == 0;
     }
 
     /** Returns the headline figures, one per line. */
@@ -85,22 +95,24 @@ public final class BenchReport {
                         "commandsPerSecondPerCore",
                         Math.round(commandsPerSecond / servers.nodes() / servers.coresPerNode()));
         addPeriod(json, measured);
+        Period worstWindow = findWorst(windows);
+        addPeriod(json.putObject("worstWindow").put("startSecond", windows.indexOf(worstWindow)), worstWindow);
         json.put("maxQuoteAgeMillis", getTotal(Total.MAX_QUOTE_AGE_MILLIS))
                 .put("maxExecutedQuoteAgeMillis", getTotal(Total.MAX_EXECUTED_QUOTE_AGE_MILLIS))
+                .put("maxEventLagMillis", getTotal(Total.MAX_EVENT_LAG_MILLIS))
                 .put("followerLagEntries", measured.followerLagEntries)
                 .put("violations", countViolations());
         ArrayNode examples = json.putArray("violationExamples");
         measurements.violationExamples().forEach(examples::add);
         finalViolations.listExamples().forEach(examples::add);
-        json.put(
-                "meetsLatencyTarget",
-                result.coversAllPartitions()
-                        && isCorrect()
-                        && measured.overloadRefusals == 0
-                        && measured.computeLatencyMillis(99) <= TARGET_P99_MILLIS);
+        json.put("meetsLatencyTarget", result.coversAllPartitions() && isCorrect() && meetsLatencyTarget(measured));
         if (load.rates().size() > 1) {
             addSteps(json);
         }
+        if (load.herdSeconds() > 0) {
+            addHerd(json.putObject("herd"));
+        }
+        addDisturbances(json);
         addWorkload(json);
         addResources(json);
         json.set("settings", MAPPER.valueToTree(result.settings));
@@ -109,15 +121,46 @@ public final class BenchReport {
 
     private void addSteps(ObjectNode json) {
         for (int index = 0; index < load.rates().size(); index++) {
-            Period step = Period.sum(measurements
-                    .seconds()
-                    .subList(load.computeStepStartSecond(index), load.computeStepStartSecond(index + 1)));
+            int fromSecond = load.computeStepStartSecond(index) - load.warmUpSeconds();
+            int toSecond = load.computeStepStartSecond(index + 1) - load.warmUpSeconds();
+            Period step = sumSeconds(fromSecond, toSecond);
             addPeriod(
                     json.putObject("step" + (index + 1))
                             .put("rate", load.rates().get(index))
+                            .put(
+                                    "worstWindowP99Millis",
+                                    findWorst(listWindows(fromSecond, toSecond)).computeLatencyMillis(99))
                             .put("followerLagEntries", step.followerLagEntries),
                     step);
         }
+    }
+
+    private void addHerd(ObjectNode json) {
+        int endSecond = load.herdStartSeconds() + load.herdSeconds();
+        Period herd = sumSeconds(load.herdStartSeconds(), endSecond);
+        addPeriod(json, herd);
+        json.put("changedSchedulePercent", divide(100 * getTotal(Total.HERD_CHANGES), herd.getCommandCount()))
+                .put("movedSchedulePercent", divide(100 * getTotal(Total.HERD_MOVES), herd.getCommandCount()));
+        IntStream.range(endSecond, load.durationSeconds())
+                .filter(second -> meetsLatencyTarget(sumSeconds(second, second + 1)))
+                .findFirst()
+                .ifPresent(second -> json.put("recoverySeconds", second - endSecond));
+    }
+
+    private void addDisturbances(ObjectNode json) {
+        long boundarySecond = Math.floorDiv(Workload.SLOT_BOUNDARY_MILLIS - getTotal(Total.MAX_START_MILLIS), 1000);
+        if (boundarySecond < load.durationSeconds()) {
+            json.put("slotBoundarySecond", boundarySecond);
+        }
+        if (getTotal(Total.DERATINGS) > 0) {
+            json.putObject("storm")
+                    .put("deratings", getTotal(Total.DERATINGS))
+                    .put(
+                            "effectiveDeratings",
+                            result.finalState.effectiveDeratings().size())
+                    .put("curtailments", getTotal(Total.CURTAILMENTS));
+        }
+        json.put("failedOperations", getTotal(Total.FAILED_OPERATIONS));
     }
 
     private void addWorkload(ObjectNode json) {
@@ -144,7 +187,8 @@ public final class BenchReport {
             json.put("serverCpuSeconds", divide(cpuMillis, 1000))
                     .put("serverCpuMicrosPerCommand", divide(1000 * cpuMillis, measured.decisionsReceived));
         }
-        json.put("generatorCpuSeconds", divide(getTotal(Total.GENERATOR_CPU_MILLIS), 1000))
+        json.put("generatorSaturated", windows.stream().anyMatch(BenchReport::isGeneratorSaturated))
+                .put("generatorCpuSeconds", divide(getTotal(Total.GENERATOR_CPU_MILLIS), 1000))
                 .put("generatorGcMillis", getTotal(Total.GENERATOR_GC_MILLIS))
                 .put("maxSendLagMillis", divide(getTotal(Total.MAX_SEND_LAG_MICROS), 1000))
                 .put("bookFillSeconds", divide(getTotal(Total.MAX_BOOK_FILL_MILLIS), 1000));
@@ -157,7 +201,48 @@ public final class BenchReport {
                 .put("p999Millis", period.computeLatencyMillis(99.9))
                 .put("maxMillis", period.computeLatencyMillis(100))
                 .put("overloadRefusals", period.overloadRefusals)
-                .put("failures", period.failures);
+                .put("failures", period.failures)
+                .put("lateCommands", period.lateCommands)
+                .put("generatorCpuPercent", computeGeneratorCpuPercent(period));
+        ObjectNode nodes = json.putObject("nodeCpuPercent");
+        period.nodeCpu.forEach((nodeId, usage) -> nodes.put(nodeId, usage.computePercent()));
+    }
+
+    /** Sums the seconds {@code [fromSecond, toSecond)} of the measured period. */
+    private Period sumSeconds(int fromSecond, int toSecond) {
+        return Period.sum(
+                measurements.seconds().subList(load.warmUpSeconds() + fromSecond, load.warmUpSeconds() + toSecond));
+    }
+
+    /** Lists the windows that start at each second and lie in {@code [fromSecond, toSecond)}, or that range if it is shorter. */
+    private List<Period> listWindows(int fromSecond, int toSecond) {
+        int length = Math.min(WINDOW_SECONDS, toSecond - fromSecond);
+        return IntStream.rangeClosed(fromSecond, toSecond - length)
+                .mapToObj(second -> sumSeconds(second, second + length))
+                .toList();
+    }
+
+    private static Period findWorst(List<Period> periods) {
+        return Collections.max(periods, Comparator.comparingDouble(period -> period.computeLatencyMillis(99)));
+    }
+
+    private static boolean meetsLatencyTarget(Period period) {
+        return period.failures == 0
+                && period.overloadRefusals == 0
+                && period.computeLatencyMillis(99) <= TARGET_P99_MILLIS;
+    }
+
+    /** More than 1% of late commands would show in the p99. */
+    private static boolean isGeneratorSaturated(Period period) {
+        return computeGeneratorCpuPercent(period) >= SATURATED_CPU_PERCENT
+                || 100 * period.lateCommands > period.getCommandCount();
+    }
+
+    private static long computeGeneratorCpuPercent(Period period) {
+        return period.generatorCpu.values().stream()
+                .mapToLong(Period.CpuUsage::computePercent)
+                .max()
+                .orElse(0);
     }
 
     private long countViolations() {

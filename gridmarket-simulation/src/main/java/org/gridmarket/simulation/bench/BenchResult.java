@@ -9,7 +9,7 @@ import org.gridmarket.core.InvalidInputException;
 /** The raw results of one or more load machines of a run. */
 public final class BenchResult {
     /** What all load machines of a run must agree on. */
-    record Settings(int devices, long seed, LoadProfile load, Servers servers, int partitionCount) {}
+    record Settings(int devices, int clients, long seed, Workload workload, Servers servers, int partitionCount) {}
 
     @JsonProperty
     final Settings settings;
@@ -20,14 +20,19 @@ public final class BenchResult {
     @JsonProperty
     final Measurements measurements;
 
+    @JsonProperty
+    final FinalState finalState;
+
     @JsonCreator
     BenchResult(
             @JsonProperty("settings") Settings settings,
             @JsonProperty("partitionNumbers") List<Integer> partitionNumbers,
-            @JsonProperty("measurements") Measurements measurements) {
+            @JsonProperty("measurements") Measurements measurements,
+            @JsonProperty("finalState") FinalState finalState) {
         this.settings = settings;
         this.partitionNumbers = partitionNumbers;
         this.measurements = measurements;
+        this.finalState = finalState;
     }
 
     /** Merges the results of all partitions of one run, or throws {@link InvalidInputException}. */
@@ -51,12 +56,13 @@ public final class BenchResult {
         return new BenchResult(
                 settings,
                 numbers,
-                Measurements.merge(parts.stream().map(part -> part.measurements).toList()));
+                Measurements.merge(parts.stream().map(part -> part.measurements).toList()),
+                FinalState.merge(parts.stream().map(part -> part.finalState).toList()));
     }
 
     /** Regenerates the scenario of the run. */
     public BenchScenario createScenario() {
-        return new BenchScenario(settings.devices(), settings.seed());
+        return new BenchScenario(settings.devices(), settings.clients(), settings.seed());
     }
 
     boolean coversAllPartitions() {

@@ -35,22 +35,23 @@ public final class BenchScenario implements Scenario {
 
     private final long seed;
     private final int deviceCount;
+    private final DeviceOwners owners;
     private final GeneratedScenario source;
     private final Map<String, FeederTotals> totalsByFeederId;
     private final Network network;
 
     private record FeederTotals(long netDemandWh, double trafficWeight) {}
 
-    public BenchScenario(int deviceCount, long seed) {
+    public BenchScenario(int deviceCount, int clientCount, long seed) {
         Limits.checkRange("devices", deviceCount, 100, 10L * GeneratorOptions.FULL_SCALE_DEVICE_COUNT);
         this.seed = seed;
         this.deviceCount = deviceCount;
+        owners = new DeviceOwners(clientCount, seed);
         double scale = (double) deviceCount / GeneratorOptions.FULL_SCALE_DEVICE_COUNT;
         source = new GeneratedScenario(
                 GeneratorOptions.of(ScenarioKind.HOT_SPOT, scale, seed).withDayCount(1));
-        totalsByFeederId = source.getNetwork().getNodes().parallelStream()
-                .filter(node -> node.kind() == NodeKind.FEEDER)
-                .collect(Collectors.toMap(NetworkNode::id, node -> computeTotals(listProfiles(node.id()))));
+        totalsByFeederId = listFeederIds().parallelStream()
+                .collect(Collectors.toMap(id -> id, id -> computeTotals(listProfiles(id))));
         network = new BindingLimits(source, feederId -> getTotals(feederId).netDemandWh()).buildNetwork();
     }
 
@@ -72,18 +73,29 @@ public final class BenchScenario implements Scenario {
         return deviceCount;
     }
 
-    List<DeviceProfile> listProfiles(String feederId) {
-        return source.getHomes(feederId).stream()
-                .flatMap(home -> home.devices().stream().map(device -> DeviceProfile.draw(seed, home, device)))
+    DeviceOwners getOwners() {
+        return owners;
+    }
+
+    List<String> listFeederIds() {
+        return source.getNetwork().getNodes().stream()
+                .filter(node -> node.kind() == NodeKind.FEEDER)
+                .map(NetworkNode::id)
                 .toList();
     }
 
-    /** Returns the share of all commands that the devices of {@code feederIds} send. */
-    double computeTrafficShare(List<String> feederIds) {
-        return feederIds.stream()
-                        .map(this::getTotals)
-                        .mapToDouble(FeederTotals::trafficWeight)
-                        .sum()
+    /** Lists a feeder's devices. Their orders and traffic weights do not depend on the number of clients. */
+    List<DeviceProfile> listProfiles(String feederId) {
+        return source.getHomes(feederId).stream()
+                .flatMap(home -> home.devices().stream().map(device -> DeviceProfile.draw(seed, home, device)))
+                .map(profile -> new DeviceProfile(
+                        owners.assignOwner(profile.device()), profile.terms(), profile.trafficWeight()))
+                .toList();
+    }
+
+    /** Returns the share of all commands that the devices of {@code profiles} send. */
+    double computeTrafficShare(List<DeviceProfile> profiles) {
+        return computeTotals(profiles).trafficWeight()
                 / totalsByFeederId.values().stream()
                         .mapToDouble(FeederTotals::trafficWeight)
                         .sum();
@@ -111,7 +123,7 @@ public final class BenchScenario implements Scenario {
 
     @Override
     public void forEachDevice(Consumer<Device> action) {
-        source.forEachDevice(action);
+        source.forEachDevice(device -> action.accept(owners.assignOwner(device)));
     }
 
     /** Returns each root's last publication before the start, as published at the start. */

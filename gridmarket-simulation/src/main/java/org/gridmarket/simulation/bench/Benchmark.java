@@ -1,77 +1,80 @@
 package org.gridmarket.simulation.bench;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventSelection;
-import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.client.QuoteSubscription;
+import org.gridmarket.client.MarketClock;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.Violations;
-import org.gridmarket.core.network.Device;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
-import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.simulation.fleet.Partition;
 
-/** Runs one load machine's part of the benchmark against a cluster that holds a {@link BenchScenario} and no orders. */
+/** Runs one load machine's clients against a cluster that holds a {@link BenchScenario} and no orders. */
 public final class Benchmark implements AutoCloseable {
-    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
-    private static final int MAX_PENDING_COMMANDS = 2_000_000;
+    /** The operator's calls must outlast any overload that the clients cause. */
+    private static final Duration OPERATOR_TIMEOUT = Duration.ofMinutes(5);
 
-    /** Lets waiting releases execute, so that no headroom moves between shards while their events are cut. */
-    private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
+    private static final int PENDING_INITIAL_ORDERS_PER_SHARD = 8192;
+
+    /** The time in which every load machine learns that the last book is full. */
+    private static final long START_DELAY_MILLIS = 3000;
+
+    private static final long MAX_BOUNDARY_WAIT_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+    /** Exceeds the difference between two shards' clocks. */
+    private static final long CUT_DELAY_MILLIS = 1000;
 
     /** A limit counts as binding if some slot's flow is this close to it. */
     private static final int BINDING_LOADING_PERMILLE = 950;
 
-    private record Shard(List<String> feederIds, ShardLoad load, ShardChecker checker) {}
-
     private final BenchScenario scenario;
-    private final LoadProfile profile;
+    private final Workload workload;
     private final Partition partition;
+    private final ClusterFile cluster;
     private final Consumer<String> progressListener;
-    private final GridClient client;
+    private final GridClient operator;
+    private final List<OperatorScript.Step> script;
+    private final OperatorDriver operatorDriver;
+    private final List<BenchClient> clients = new ArrayList<>();
     private final Violations violations = new Violations();
-    private final ChargeAudit chargeAudit;
-    private final Map<Integer, Shard> shardsById = new ConcurrentSkipListMap<>();
-    private final Map<String, ShardChecker> checkersByFeederId = new HashMap<>();
     private final Map<Total, Long> totals = new EnumMap<>(Total.class);
-    private final List<Period> seconds;
-    private long sampledRefusalCount;
 
     public Benchmark(
             BenchScenario scenario,
-            LoadProfile profile,
+            Workload workload,
             Partition partition,
-            ClientOptions options,
+            ClusterFile cluster,
             Consumer<String> progressListener) {
         this.scenario = scenario;
-        this.profile = profile;
+        this.workload = workload;
         this.partition = partition;
+        this.cluster = cluster;
         this.progressListener = progressListener;
-        client = GridClient.create(options.withTimeout(COMMAND_TIMEOUT).withMaxPendingCommands(MAX_PENDING_COMMANDS));
-        chargeAudit = new ChargeAudit(scenario.getParameters().getSlotMillis(), violations);
-        seconds = Period.createSeconds(profile);
+        operator = GridClient.create(ClientOptions.of(cluster).withTimeout(OPERATOR_TIMEOUT));
+        script = OperatorScript.listSteps(scenario, workload);
+        operatorDriver = new OperatorDriver(operator, partition.number() == 1 ? script : List.of(), progressListener);
     }
 
     /**
@@ -80,207 +83,170 @@ public final class Benchmark implements AutoCloseable {
      * @param serverPids the processes of all nodes, or none if they are on other machines
      */
     public BenchResult run(Servers servers, List<Long> serverPids) throws InterruptedException {
-        List<Map.Entry<Integer, List<String>>> allShards = listFeedersByShard();
-        prepareShards(allShards);
-        List<String> feederIds = shardsById.values().stream()
-                .flatMap(shard -> shard.feederIds().stream())
-                .toList();
-        LoadDriver driver = new LoadDriver(
-                client, shardsById.values().stream().map(Shard::load).toList());
-        try (EventSubscription events = client.subscribeEvents(
-                        partition.count() == 1
-                                ? EventSelection.FROM_START
-                                : EventSelection.FROM_START.withFeeders(feederIds),
-                        (shardId, event) -> getChecker(event.getFeederId()).acceptEvent(shardId, event));
-                QuoteSubscription quotes = client.subscribeQuotes(
-                        feederIds, quote -> getChecker(quote.marketId()).acceptQuote(quote))) {
-            fillBook(driver);
-            long startNanos = partition.count() == 1
-                    ? System.nanoTime()
-                    : StartBarrier.awaitStartNanos(client, scenario, allShards.subList(0, partition.count()));
-            long peakRate = IntStream.range(0, seconds.size())
-                    .mapToLong(profile::computeRate)
-                    .max()
-                    .orElseThrow();
-            CompletableFuture<Void> sending =
-                    driver.start(startNanos, peakRate * scenario.computeTrafficShare(feederIds));
-            observeLoad(startNanos, serverPids);
+        checkCluster();
+        PartitionChannel channel = new PartitionChannel(
+                operator, partition, scenario.listFeederIds().get(0));
+        connectClients(channel);
+        RoutingTable table = Futures.await(operator.getQueries().getRoutingTable());
+        RunChecker checker = createChecker(table);
+        LoadDriver driver =
+                new LoadDriver(clients.stream().map(client -> client.load).toList());
+        LoadObserver observer = new LoadObserver(operator, clients, workload.load(), partition);
+        EventSelection selection = fillBook(driver, checker, table.shards().size());
+        List<ClientSubscriptions> subscriptions =
+                clients.stream().map(client -> client.subscribe(selection)).toList();
+        try (CheckerThread thread = new CheckerThread(operator, subscriptions, checker)) {
+            thread.awaitFeeds(0);
+            long startMillis = selectStartMillis(channel.awaitBarrier());
+            MarketClock clock = Futures.await(operator.getQueries().getClock());
+            long startNanos = clock.readingNanos() + TimeUnit.MILLISECONDS.toNanos(startMillis - clock.readingMillis());
+            ArrivalRecorder recorder = new ArrivalRecorder(workload.load(), startNanos, startMillis);
+            checker.startRecording(recorder);
+            CompletableFuture<Void> sending = startLoad(driver, startNanos);
+            Measurements observed = observer.observeLoad(startNanos, serverPids, progressListener);
             progressListener.accept("Waiting for the last answers and checking the settlement");
             Futures.await(sending);
-            client.awaitIdle();
-            if (quotes.getCompletion().isDone()) {
-                Futures.await(quotes.getCompletion());
-            }
+            driver.awaitPendingCount(0);
+            observer.addLateRefusals();
+            FinalState finalState = finishChecks(checker, thread, channel);
             return new BenchResult(
                     new BenchResult.Settings(
-                            scenario.getDeviceCount(), scenario.getSeed(), profile, servers, partition.count()),
+                            scenario.getDeviceCount(),
+                            scenario.getOwners().getClientCount(),
+                            scenario.getSeed(),
+                            workload,
+                            servers,
+                            partition.count()),
                     List.of(partition.number()),
-                    collectMeasurements(finishChecks(events)));
+                    Measurements.merge(List.of(observed, recorder.getMeasurements(), collectTotals())),
+                    finalState);
         }
     }
 
     @Override
     public void close() {
-        client.close();
+        clients.forEach(BenchClient::close);
+        operator.close();
     }
 
-    private List<Map.Entry<Integer, List<String>>> listFeedersByShard() {
-        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
-        Map<Integer, List<String>> feederIdsByShardId = new TreeMap<>();
+    private void checkCluster() {
+        Set<NetworkNode> emptyNodes = Futures.await(operator.getQueries().listMarkets()).stream()
+                .filter(market -> market.liveOrderCount() == 0)
+                .map(MarketOverview::node)
+                .collect(Collectors.toSet());
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
-            if (!table.markets().containsKey(node.id())) {
-                throw createScenarioMismatch(node.id());
-            }
-            if (node.kind() == NodeKind.FEEDER) {
-                feederIdsByShardId
-                        .computeIfAbsent(table.getShardId(node.id()), id -> new ArrayList<>())
-                        .add(node.id());
-            }
-        }
-        return List.copyOf(feederIdsByShardId.entrySet());
-    }
-
-    private void prepareShards(List<Map.Entry<Integer, List<String>>> shards) {
-        Limits.checkRange(
-                "partition count, which is at most the number of shards with feeders,",
-                partition.count(),
-                1,
-                shards.size());
-        IntStream.range(0, shards.size())
-                .filter(index -> index % partition.count() == partition.number() - 1)
-                .parallel()
-                .mapToObj(shards::get)
-                .forEach(entry -> shardsById.put(entry.getKey(), createShard(entry.getKey(), entry.getValue())));
-        shardsById
-                .values()
-                .forEach(shard -> shard.feederIds().forEach(id -> checkersByFeederId.put(id, shard.checker())));
-        for (MarketOverview market : listMarkets()) {
-            boolean hasOrders = market.node().kind() == NodeKind.FEEDER && market.liveOrderCount() > 0;
-            if (hasOrders
-                    || !market.node()
-                            .equals(scenario.getNetwork().findNode(market.node().id()))) {
-                throw createScenarioMismatch(market.node().id());
+            if (!emptyNodes.contains(node)) {
+                throw new InvalidInputException("market '" + node.id()
+                        + "' is missing, differs or already has orders; the benchmark needs a new cluster"
+                        + " started on the output of 'bench scenario --devices " + scenario.getDeviceCount()
+                        + " --clients " + scenario.getOwners().getClientCount() + " --seed " + scenario.getSeed()
+                        + "'");
             }
         }
     }
 
-    private Shard createShard(int shardId, List<String> feederIds) {
-        List<DeviceProfile> profiles = feederIds.stream()
-                .flatMap(id -> scenario.listProfiles(id).stream())
-                .toList();
-        List<Device> devices = profiles.stream().map(DeviceProfile::device).toList();
-        long seed = Hashing.combine(scenario.getSeed(), Hashing.hashText("shard " + shardId));
-        return new Shard(
-                feederIds,
-                new ShardLoad(
-                        profiles, seed, profile, scenario.computeTrafficShare(feederIds), client::send, violations),
-                new ShardChecker(scenario, feederIds, devices, chargeAudit, violations));
+    private void connectClients(PartitionChannel channel) throws InterruptedException {
+        Map<Integer, String> tokensByIndex = new TreeMap<>();
+        scenario.getOwners()
+                .listClientIndexes(partition)
+                .forEach(index -> tokensByIndex.put(index, BenchClient.createToken(operator, index)));
+        Function<DeviceProfile, Integer> getOwner =
+                profile -> DeviceOwners.parseClientIndex(profile.device().id());
+        Map<Integer, List<DeviceProfile>> profilesByIndex = scenario.listFeederIds().parallelStream()
+                .flatMap(feederId -> scenario.listProfiles(feederId).stream())
+                .filter(profile -> tokensByIndex.containsKey(getOwner.apply(profile)))
+                .collect(Collectors.groupingBy(getOwner));
+        Set<String> curtailableIds = OperatorScript.findCurtailableFeederIds(scenario, script);
+        // No load machine may place an order before all have found the cluster empty.
+        channel.awaitBarrier();
+        FollowerLag.awaitControlState(operator);
+        tokensByIndex.forEach((index, token) -> {
+            List<DeviceProfile> profiles = profilesByIndex.getOrDefault(index, List.of());
+            ClientChecker checker = new ClientChecker(
+                    index, profiles.stream().map(DeviceProfile::device).toList(), curtailableIds::contains, violations);
+            clients.add(new BenchClient(
+                    index, workload.clients().createOptions(cluster, token), profiles, scenario, workload, checker));
+        });
     }
 
-    private void fillBook(LoadDriver driver) throws InterruptedException {
+    private RunChecker createChecker(RoutingTable table) {
+        return new RunChecker(
+                clients.stream().map(client -> client.checker).toList(),
+                partition.count() == 1
+                        ? LimitAudit.createForAllClients(scenario, table::getShardId, violations)
+                        : LimitAudit.createForSomeClients(),
+                new ChargeAudit(scenario.getParameters().getSlotMillis(), violations));
+    }
+
+    /** Returns the selection with which the clients must subscribe. */
+    private EventSelection fillBook(LoadDriver driver, RunChecker checker, int shardCount) throws InterruptedException {
         progressListener.accept("Filling the order book");
         long startNanos = System.nanoTime();
-        driver.fillBook();
-        sampledRefusalCount = client.getOverloadRefusalCount();
+        SetUpFeed feed = new SetUpFeed(
+                operator, clients.stream().collect(Collectors.toMap(client -> client.index, client -> client.checker)));
+        driver.fillBook(PENDING_INITIAL_ORDERS_PER_SHARD * shardCount / partition.count(), () -> {
+            clients.forEach(client -> client.checker.throwFailure());
+            checker.checkArrivals();
+        });
         Total.MAX_BOOK_FILL_MILLIS.addTo(totals, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        // Promotes the checks' new state now, so that young collections do not copy it while latency is measured.
-        System.gc();
-        if (partition.count() == 1) {
-            FollowerLag.awaitCatchUp(client);
-        }
-    }
-
-    private void observeLoad(long startNanos, List<Long> serverPids) throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
-        progressListener.accept("Warming up for " + profile.warmUpSeconds() + " s");
-        sampleRefusals(startNanos, 0, profile.warmUpSeconds());
-        progressListener.accept("Measuring for " + profile.durationSeconds() + " s");
-        ResourceSampler resources = new ResourceSampler(serverPids);
-        shardsById.values().forEach(shard -> shard.checker().startMeasuring());
-        int lastStepIndex = profile.rates().size() - 1;
-        for (int stepIndex = 0; stepIndex < lastStepIndex; stepIndex++) {
-            int endSecond = profile.computeStepStartSecond(stepIndex + 1);
-            sampleRefusals(startNanos, profile.computeStepStartSecond(stepIndex), endSecond);
-            sampleFollowerLag(endSecond);
-        }
-        sampleRefusals(startNanos, profile.computeStepStartSecond(lastStepIndex), seconds.size());
-        shardsById.values().forEach(shard -> shard.checker().stopMeasuring());
-        resources.addUsage(totals);
-        sampleFollowerLag(seconds.size());
-    }
-
-    private void sampleFollowerLag(int endSecond) {
         if (partition.number() == 1) {
-            seconds.get(endSecond - 1).followerLagEntries = FollowerLag.readMaxEntryCount(client);
+            FollowerLag.awaitCatchUp(operator);
         }
+        return feed.stop();
     }
 
-    private void sampleRefusals(long startNanos, int fromSecond, int toSecond) throws InterruptedException {
-        for (int second = fromSecond; second < toSecond; second++) {
-            TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second + 1L) - System.nanoTime());
-            seconds.get(second).overloadRefusals += takeRefusalCount();
+    /** Returns the market time at which the warm-up starts, if the last book was full at {@code fullMillis}. */
+    private long selectStartMillis(long fullMillis) {
+        long earliestMillis = fullMillis + START_DELAY_MILLIS;
+        long startMillis = workload.computeWarmUpStartMillis().orElse(earliestMillis);
+        if (startMillis < earliestMillis || startMillis > earliestMillis + MAX_BOUNDARY_WAIT_MILLIS) {
+            progressListener.accept("warning: the slot boundary will miss its offset, because the warm-up starts at "
+                    + Instant.ofEpochMilli(earliestMillis) + " instead of " + Instant.ofEpochMilli(startMillis)
+                    + "; change --set-up-seconds, or the clock start of a remote cluster");
+            return earliestMillis;
         }
+        progressListener.accept("Starting in " + TimeUnit.MILLISECONDS.toSeconds(startMillis - fullMillis) + " s");
+        return startMillis;
     }
 
-    /** Returns the overload refusals since the previous call. */
-    private long takeRefusalCount() {
-        long previousCount = sampledRefusalCount;
-        sampledRefusalCount = client.getOverloadRefusalCount();
-        return sampledRefusalCount - previousCount;
+    private CompletableFuture<Void> startLoad(LoadDriver driver, long startNanos) {
+        LoadProfile profile = workload.load();
+        operatorDriver.start(startNanos + TimeUnit.SECONDS.toNanos(profile.warmUpSeconds()));
+        long peakRate = IntStream.range(0, profile.computeTotalSeconds())
+                .mapToLong(profile::computeRate)
+                .max()
+                .orElseThrow();
+        return driver.start(startNanos, peakRate / partition.count());
     }
 
-    /** Cuts each shard's events where its settlement ends, and returns the parents' flows at that cut. */
-    private List<FlowSteps> finishChecks(EventSubscription events) throws InterruptedException {
-        Thread.sleep(SETTLING_TIME.toMillis());
-        shardsById.values().forEach(shard -> shard.checker().holdEvents());
-        // The subscription has a position on each shard that has had one of the feeders.
-        Settlement settlement = Futures.await(
-                client.getQueries().getSettlement(events.getPositions().keySet(), 0, Limits.MAX_TIME_MILLIS));
-        Futures.await(events.awaitPositions(settlement.positionsByShardId()));
-        List<FlowSteps> flows = new ArrayList<>();
-        shardsById
-                .values()
-                .forEach(shard -> flows.addAll(shard.checker().finish(settlement.positionsByShardId(), totals)));
-        chargeAudit.compare(
-                settlement.rows(),
-                scenario.getNetwork().getNodes().stream()
-                        .filter(node -> node.kind() == NodeKind.FEEDER && !checkersByFeederId.containsKey(node.id()))
-                        .map(NetworkNode::id)
-                        .collect(Collectors.toSet()));
-        return flows;
+    /** The markets keep serving their queues, so all load machines cut the flows at one time and the charges at one settlement. */
+    private FinalState finishChecks(RunChecker checker, CheckerThread thread, PartitionChannel channel)
+            throws InterruptedException {
+        List<Operation.SetLimit> effectiveDeratings = operatorDriver.finish(totals);
+        checker.holdEvents();
+        long cutMillis = channel.awaitBarrier() + CUT_DELAY_MILLIS;
+        Settlement own = partition.number() == 1
+                ? Futures.await(operator.getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS))
+                : new Settlement(List.of(), Map.of(), 0);
+        Settlement settlement = new Settlement(own.rows(), channel.broadcastPositions(own.positionsByShardId()), 0);
+        thread.awaitFeeds(cutMillis);
+        return checker.finish(cutMillis, settlement, effectiveDeratings, totals);
     }
 
-    private Measurements collectMeasurements(List<FlowSteps> flows) {
-        for (MarketOverview market : listMarkets()) {
-            Total total = switch (market.node().kind()) {
-                case FEEDER -> Total.BINDING_FEEDERS;
-                case SUBSTATION -> Total.BINDING_SUBSTATIONS;
-                case GSP -> Total.BINDING_ROOTS;
-            };
-            total.addTo(totals, market.peakLoadingPermille() >= BINDING_LOADING_PERMILLE ? 1 : 0);
+    private Measurements collectTotals() {
+        if (partition.number() == 1) {
+            Futures.await(operator.getQueries().listMarkets()).forEach(this::countBindingLimit);
         }
         Total.VIOLATIONS.addTo(totals, violations.getTotalCount());
-        seconds.get(seconds.size() - 1).overloadRefusals += takeRefusalCount();
-        List<Measurements> parts =
-                new ArrayList<>(List.of(new Measurements(seconds, totals, flows, violations.listExamples())));
-        shardsById.values().forEach(shard -> parts.add(shard.load().getMeasurements()));
-        return Measurements.merge(parts);
+        return new Measurements(Period.createSeconds(workload.load()), totals, violations.listExamples());
     }
 
-    private List<MarketOverview> listMarkets() {
-        return shardsById.keySet().stream()
-                .flatMap(shardId -> Futures.await(client.getQueries().listMarkets(shardId)).stream())
-                .toList();
-    }
-
-    private ShardChecker getChecker(String feederId) {
-        return Objects.requireNonNull(checkersByFeederId.get(feederId), feederId);
-    }
-
-    private InvalidInputException createScenarioMismatch(String marketId) {
-        return new InvalidInputException(
-                "market '" + marketId + "' is missing, differs or already has orders; the benchmark needs a new cluster"
-                        + " started on the output of 'bench scenario --devices " + scenario.getDeviceCount()
-                        + " --seed " + scenario.getSeed() + "'");
+    private void countBindingLimit(MarketOverview market) {
+        Total total = switch (market.node().kind()) {
+            case FEEDER -> Total.BINDING_FEEDERS;
+            case SUBSTATION -> Total.BINDING_SUBSTATIONS;
+            case GSP -> Total.BINDING_ROOTS;
+        };
+        total.addTo(totals, market.peakLoadingPermille() >= BINDING_LOADING_PERMILLE ? 1 : 0);
     }
 }

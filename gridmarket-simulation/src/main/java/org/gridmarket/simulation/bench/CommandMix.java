@@ -12,10 +12,11 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Generates one shard's commands: 15% places, 75% amendments and 10% cancels, from devices drawn by traffic weight. The
+ * Generates one client's commands: 15% places, 75% amendments and 10% cancels, from devices drawn by traffic weight. The
  * commands depend only on the seed, never on answers. It is not thread-safe.
  *
  * <p>Cancels withdraw main orders and two thirds of the places restore them, so the book stays full. The other places
@@ -38,6 +39,20 @@ final class CommandMix {
 
     private static final int MAX_DEADLINE_SHIFT_MINUTES = 30;
 
+    /** The window that a price herd gives a buy, before the deadline's random shift, ends before the price rise. */
+    private static final long EARLY_DEADLINE_MILLIS =
+            OperatorScript.PRICE_RISE_START_MILLIS - TimeUnit.MINUTES.toMillis(MAX_DEADLINE_SHIFT_MINUTES);
+
+    private static final long MIN_LATE_DEADLINE_MILLIS =
+            OperatorScript.PRICE_RISE_START_MILLIS + TimeUnit.HOURS.toMillis(4);
+
+    /** An order's window: the device's own, or only the time before or after the price rise. */
+    private enum Window {
+        NOMINAL,
+        EARLY,
+        LATE
+    }
+
     /** A command with the feeder that routes it. */
     record RoutedCommand(Command command, String feederId) {}
 
@@ -50,6 +65,7 @@ final class CommandMix {
         /** The sequence of the command that placed the main order, or 0 while it is withdrawn. */
         long mainOrderSequence;
 
+        Window window = Window.NOMINAL;
         int energyLevel;
         int topUpCount;
 
@@ -67,6 +83,7 @@ final class CommandMix {
     private final DeviceState[] drawTable;
 
     private final Queue<DeviceState> withdrawn;
+    private int nextHerdIndex;
 
     CommandMix(List<DeviceProfile> profiles, long seed) {
         random = new SplittableRandom(seed);
@@ -75,10 +92,8 @@ final class CommandMix {
             device.energyLevel = random.nextInt(ENERGY_LEVEL_COUNT);
         }
         drawTable = buildDrawTable(profiles, devices);
-        List<DeviceState> shuffled = new ArrayList<>(Arrays.asList(devices));
-        // The last device stays last, because StartBarrier takes its order as the sign of a full book.
-        Collections.shuffle(shuffled.subList(0, Math.max(0, devices.length - 1)), new Random(seed));
-        withdrawn = new ArrayDeque<>(shuffled);
+        Collections.shuffle(Arrays.asList(devices), new Random(seed));
+        withdrawn = new ArrayDeque<>(Arrays.asList(devices));
     }
 
     /** Returns how many devices lack their main order. At first all do. */
@@ -116,6 +131,25 @@ final class CommandMix {
         return cancel;
     }
 
+    /**
+     * Amends the next device's main order in response to the price rise: a buy moves before it, and a sell into it. The
+     * devices take turns. An order whose turn comes again moves to the other side, so that its fills never fit its new window.
+     */
+    RoutedCommand moveNextWindow() {
+        if (withdrawn.size() == devices.length) {
+            return placeMainOrder();
+        }
+        DeviceState device;
+        do {
+            device = devices[nextHerdIndex];
+            nextHerdIndex = (nextHerdIndex + 1) % devices.length;
+        } while (device.mainOrderSequence == 0);
+        boolean movesEarly =
+                device.window == Window.NOMINAL ? device.nominal.side() == Side.BUY : device.window == Window.LATE;
+        device.window = movesEarly ? Window.EARLY : Window.LATE;
+        return createCommand(device, Action.AMEND, device.mainOrderSequence, varyMainOrder(device));
+    }
+
     private DeviceState drawDeviceWithMainOrder() {
         for (int attempt = 0; ; attempt++) {
             DeviceState[] candidates = attempt < MAX_DRAW_ATTEMPTS ? drawTable : devices;
@@ -136,11 +170,16 @@ final class CommandMix {
         OrderTerms nominal = device.nominal;
         long shiftMillis =
                 TimeUnit.MINUTES.toMillis(random.nextInt(-MAX_DEADLINE_SHIFT_MINUTES, MAX_DEADLINE_SHIFT_MINUTES + 1));
+        long deadlineMillis = switch (device.window) {
+            case NOMINAL -> nominal.deadlineMillis();
+            case EARLY -> EARLY_DEADLINE_MILLIS;
+            case LATE -> Math.max(nominal.deadlineMillis(), MIN_LATE_DEADLINE_MILLIS);
+        };
         return new OrderTerms(
                 nominal.side(),
                 energyWh,
-                nominal.earliestStartMillis(),
-                nominal.deadlineMillis() + shiftMillis,
+                device.window == Window.LATE ? OperatorScript.PRICE_RISE_START_MILLIS : nominal.earliestStartMillis(),
+                deadlineMillis + shiftMillis,
                 nominal.maxPowerWatts(),
                 nominal.serviceLevel(),
                 nominal.limitPrice());

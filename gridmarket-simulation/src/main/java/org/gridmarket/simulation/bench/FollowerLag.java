@@ -1,11 +1,14 @@
 package org.gridmarket.simulation.bench;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
+import org.gridmarket.protocol.control.NodeStatus;
 
 /** The entries that replicas have yet to apply. Leaders have priority, so an overload shows here before it shows in the latency. */
 final class FollowerLag {
@@ -16,21 +19,39 @@ final class FollowerLag {
     private FollowerLag() {}
 
     /** Returns the largest lag of any reachable replica. */
-    static long readMaxEntryCount(GridClient client) {
-        ClusterStatus status = Futures.await(client.callAnyNode(
-                ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance()));
-        return status.getNodesList().stream()
-                .flatMap(node -> node.getReplicasList().stream())
-                .mapToLong(replica -> replica.getLastLogIndex() - replica.getAppliedIndex())
-                .max()
-                .orElse(0);
+    static CompletableFuture<Long> requestMaxEntryCount(GridClient client) {
+        return requestStatus(client)
+                .thenApply(status -> status.getNodesList().stream()
+                        .flatMap(node -> node.getReplicasList().stream())
+                        .mapToLong(replica -> replica.getLastLogIndex() - replica.getAppliedIndex())
+                        .max()
+                        .orElse(0));
     }
 
     /** Waits until no replica lags. After the timeout the run starts anyway, and reports what lag remains. */
     static void awaitCatchUp(GridClient client) throws InterruptedException {
+        waitUntil(() -> Futures.await(requestMaxEntryCount(client)) <= CAUGHT_UP_ENTRY_COUNT);
+    }
+
+    /** Waits until all reachable nodes have the same control state, and so know the tokens that have been created. */
+    static void awaitControlState(GridClient client) throws InterruptedException {
+        waitUntil(() -> Futures.await(requestStatus(client)).getNodesList().stream()
+                        .filter(NodeStatus::getReachable)
+                        .map(NodeStatus::getControlVersion)
+                        .distinct()
+                        .count()
+                == 1);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(CATCH_UP_TIMEOUT_SECONDS);
-        while (readMaxEntryCount(client) > CAUGHT_UP_ENTRY_COUNT && System.nanoTime() - deadlineNanos < 0) {
+        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
         }
+    }
+
+    private static CompletableFuture<ClusterStatus> requestStatus(GridClient client) {
+        return client.callAnyNode(
+                ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance());
     }
 }

@@ -1,112 +1,135 @@
 package org.gridmarket.simulation.bench;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
-import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks limits from one shard's fills. It is not thread-safe.
+ * Checks limits from the clients' fills. Their feeds have no common order, so it buffers the events and restores the order
+ * of their commit times. It is not thread-safe.
  *
- * <p>A node whose feeders are all on the shard is checked after every commit and at every instant of the final schedule.
- * The events of different shards have no common order, so any other node is checked only in the final schedule, by {@link
- * #checkFinalSchedule}.
+ * <p>If it receives the events of all clients, it checks each node whose feeders share a shard after every commit. {@link
+ * #checkFinalSchedule} checks all nodes.
  */
 final class LimitAudit {
-    private final FlowAudit flowAudit;
-    private final Map<String, Long2LongOpenHashMap> stepsByParentId = new HashMap<>();
-    private final Map<String, Long2LongOpenHashMap> parentStepsByFeederId = new HashMap<>();
-    private long commitMillis;
+    private final @Nullable FlowAudit commitAudit;
+    private final Long2ObjectSortedMap<List<DeviceEvent>> eventsByCommitMillis = new Long2ObjectAVLTreeMap<>();
+    private final NodeSeries flowSteps = new NodeSeries();
 
-    LimitAudit(Scenario scenario, List<String> feederIds, Violations violations) {
-        flowAudit = createFlowAudit(scenario, Set.copyOf(feederIds)::contains, violations);
-        for (String feederId : feederIds) {
-            String parentId = Objects.requireNonNull(
-                    scenario.getNetwork().getNode(feederId).parentId());
-            parentStepsByFeederId.put(
-                    feederId, stepsByParentId.computeIfAbsent(parentId, id -> new Long2LongOpenHashMap()));
-        }
+    private LimitAudit(@Nullable FlowAudit commitAudit) {
+        this.commitAudit = commitAudit;
     }
 
-    /** Checks every instant at every parent. {@code steps} must come from {@link #finish} on all shards. */
-    static void checkFinalSchedule(Scenario scenario, List<FlowSteps> steps, Violations violations) {
-        FlowAudit audit = createFlowAudit(scenario, feederId -> true, violations);
+    static LimitAudit createForSomeClients() {
+        return new LimitAudit(null);
+    }
+
+    static LimitAudit createForAllClients(
+            BenchScenario scenario, ToIntFunction<String> shardIdByFeederId, Violations violations) {
+        Map<String, Integer> firstShardIdsByParentId = new HashMap<>();
+        Set<String> spanningIds = new HashSet<>();
+        for (String feederId : scenario.listFeederIds()) {
+            int shardId = shardIdByFeederId.applyAsInt(feederId);
+            for (String parentId : scenario.getNetwork().getAncestorIds(feederId)) {
+                if (firstShardIdsByParentId.computeIfAbsent(parentId, id -> shardId) != shardId) {
+                    spanningIds.add(parentId);
+                }
+            }
+        }
+        return new LimitAudit(createFlowAudit(scenario, spanningIds, violations));
+    }
+
+    /** Checks every instant at every node. {@code state} must cover all clients. */
+    static void checkFinalSchedule(Scenario scenario, FinalState state, Violations violations) {
+        FlowAudit audit = createFlowAudit(scenario, Set.of(), violations);
+        for (Operation.SetLimit derating : state.effectiveDeratings()) {
+            audit.apply(derating);
+            audit.markEffective(derating.marketId(), state.cutMillis());
+        }
         long slotMillis = scenario.getParameters().getSlotMillis();
-        for (FlowSteps flow : steps) {
+        for (String nodeId : state.flowSteps().getNodeIds()) {
             long watts = 0;
             long startMillis = 0;
-            for (Map.Entry<Long, Long> step : new TreeMap<>(flow.wattsByInstant()).entrySet()) {
-                while (watts != 0 && startMillis < step.getKey()) {
-                    long endMillis = Math.min(step.getKey(), (startMillis / slotMillis + 1) * slotMillis);
-                    audit.addChange(flow.nodeId(), startMillis, endMillis, watts);
+            for (long instantMillis : state.flowSteps().listInstants(nodeId)) {
+                while (watts != 0 && startMillis < instantMillis) {
+                    long endMillis = Math.min(instantMillis, (startMillis / slotMillis + 1) * slotMillis);
+                    audit.addChange(nodeId, startMillis, endMillis, watts);
                     startMillis = endMillis;
                 }
-                startMillis = step.getKey();
-                watts += step.getValue();
+                startMillis = instantMillis;
+                watts += state.flowSteps().getValues(nodeId).get(instantMillis);
             }
         }
         audit.finish();
     }
 
-    void accept(DeviceEvent event) {
-        // The events of one log entry share a time. Between them, a crossed buy may precede its sell.
-        if (event.getTimeMillis() != commitMillis) {
-            commitMillis = event.getTimeMillis();
-            flowAudit.checkCommit();
+    void accept(DecodedEvent event) {
+        eventsByCommitMillis
+                .computeIfAbsent(event.getTimeMillis(), millis -> new ArrayList<>())
+                .add(event);
+    }
+
+    /** Checks the commits before {@code marketMillis}, all of whose events must have been accepted. */
+    void checkCommitsBefore(long marketMillis) {
+        while (!eventsByCommitMillis.isEmpty() && eventsByCommitMillis.firstLongKey() < marketMillis) {
+            eventsByCommitMillis.remove(eventsByCommitMillis.firstLongKey()).forEach(this::addChanges);
+            // The events of one log entry share a time. Between them, a crossed buy may precede its sell.
+            if (commitAudit != null) {
+                commitAudit.checkCommit();
+            }
         }
-        flowAudit.accept(event);
-        Long2LongOpenHashMap steps =
-                Objects.requireNonNull(parentStepsByFeederId.get(event.getFeederId()), event.getFeederId());
+    }
+
+    /** Returns the sum of the checked commits, as {@link FinalState#flowSteps}. */
+    NodeSeries getFlowSteps() {
+        return flowSteps;
+    }
+
+    private void addChanges(DeviceEvent event) {
+        if (commitAudit != null) {
+            commitAudit.accept(event);
+        }
+        Long2LongOpenHashMap steps = flowSteps.getValues(event.getFeederId());
         for (int index = 0; index < event.getChangeCount(); index++) {
             steps.addTo(event.getChangeStartMillis(index), event.getChangePowerWatts(index));
             steps.addTo(event.getChangeEndMillis(index), -event.getChangePowerWatts(index));
         }
     }
 
-    /** Ends the audit, and returns the shard's share of the flow through each of its feeders' parents. */
-    List<FlowSteps> finish() {
-        flowAudit.finish();
-        return stepsByParentId.entrySet().stream()
-                .map(entry -> new FlowSteps(entry.getKey(), new TreeMap<>(entry.getValue())))
-                .toList();
-    }
-
-    /** Creates an audit of the selected feeders and their ancestors. An ancestor of any other feeder gets no limit. */
-    private static FlowAudit createFlowAudit(Scenario scenario, Predicate<String> isSelected, Violations violations) {
+    private static FlowAudit createFlowAudit(Scenario scenario, Set<String> unlimitedIds, Violations violations) {
         Network network = scenario.getNetwork();
-        Set<String> includedIds = new LinkedHashSet<>();
-        Set<String> sharedIds = new HashSet<>();
+        Set<String> parentsFirstIds = new LinkedHashSet<>();
         for (NetworkNode node : network.getNodes()) {
-            if (node.kind() == NodeKind.FEEDER) {
-                Set<String> ids = isSelected.test(node.id()) ? includedIds : sharedIds;
-                ids.addAll(network.getAncestorIds(node.id()));
-                ids.add(node.id());
-            }
+            parentsFirstIds.addAll(network.getAncestorIds(node.id()));
+            parentsFirstIds.add(node.id());
         }
         FlowAudit audit = new FlowAudit(violations);
         audit.apply(new Operation.Configure(scenario.getParameters()));
-        for (String nodeId : includedIds) {
+        for (String nodeId : parentsFirstIds) {
             Operation.AddMarket market = Operation.AddMarket.of(network, nodeId);
             NetworkNode node = market.node();
             NetworkNode unlimited =
                     new NetworkNode(nodeId, node.parentId(), node.kind(), Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
             audit.apply(new Operation.AddMarket(
-                    sharedIds.contains(nodeId) ? unlimited : node, market.ancestorIds(), market.childIds()));
+                    unlimitedIds.contains(nodeId) ? unlimited : node, market.ancestorIds(), market.childIds()));
             audit.apply(new Operation.SetBaseLoad(nodeId, scenario.getBaseLoad(nodeId)));
             audit.apply(new Operation.OpenMarket(nodeId));
         }

@@ -54,7 +54,11 @@ public record LoadProfile(
             return warmUpRate;
         }
         long rate = rates.get((second - warmUpSeconds) * rates.size() / durationSeconds);
+        return isHerd(second) ? rate * herdFactor : rate;
+    }
+
+    boolean isHerd(int second) {
         int secondOfHerd = second - warmUpSeconds - herdStartSeconds;
-        return secondOfHerd >= 0 && secondOfHerd < herdSeconds ? rate * herdFactor : rate;
+        return secondOfHerd >= 0 && secondOfHerd < herdSeconds;
     }
 }

@@ -6,12 +6,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The raw results of some shards, in a form that merges without loss.
+ * The raw results of some clients, in a form that merges without loss.
  *
  * @param seconds one period per second from the start of the warm-up
  */
-record Measurements(
-        List<Period> seconds, Map<Total, Long> totals, List<FlowSteps> flows, List<String> violationExamples) {
+record Measurements(List<Period> seconds, Map<Total, Long> totals, List<String> violationExamples) {
     static Measurements merge(List<Measurements> parts) {
         List<Period> seconds = IntStream.range(0, parts.get(0).seconds().size())
                 .mapToObj(second -> Period.sum(
@@ -22,7 +21,6 @@ record Measurements(
         return new Measurements(
                 seconds,
                 totals,
-                parts.stream().flatMap(part -> part.flows().stream()).toList(),
                 parts.stream()
                         .flatMap(part -> part.violationExamples().stream())
                         .toList());

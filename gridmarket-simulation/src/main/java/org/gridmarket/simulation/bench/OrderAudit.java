@@ -3,6 +3,7 @@ package org.gridmarket.simulation.bench;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.Violations;
@@ -97,21 +98,27 @@ final class OrderAudit {
         }
     }
 
+    private final Predicate<String> isCurtailableFeeder;
     private final Violations violations;
     private final Map<String, DeviceOrders> ordersByDeviceId = new HashMap<>();
 
-    OrderAudit(List<Device> devices, Violations violations) {
+    OrderAudit(List<Device> devices, Predicate<String> isCurtailableFeeder, Violations violations) {
+        this.isCurtailableFeeder = isCurtailableFeeder;
         this.violations = violations;
         devices.forEach(device -> ordersByDeviceId.put(device.id(), new DeviceOrders(device)));
     }
 
     void accept(DeviceEvent event) {
         DeviceOrders device = ordersByDeviceId.get(event.getDeviceId());
-        if (device != null && event.getType() == EventType.ACCEPTED) {
+        if (device == null) {
+            report(Check.EVENT_SEQUENCE, event, "was delivered to a client that does not own the device");
+            return;
+        }
+        if (event.getType() == EventType.ACCEPTED) {
             device.first = new Order(event.getOrderId(), device.first);
         }
-        Order order = device == null ? null : device.find(event.getOrderId());
-        if (device == null || order == null || event.getType() == EventType.REFUSED) {
+        Order order = device.find(event.getOrderId());
+        if (order == null || event.getType() == EventType.REFUSED) {
             if (event.getChangeCount() > 0) {
                 report(Check.SCHEDULE, event, "changes the schedule of an order that is not live");
             }
@@ -150,8 +157,10 @@ final class OrderAudit {
             int watts = event.getChangePowerWatts(index);
             order.schedule.add(event.getChangeStartMillis(index), event.getChangeEndMillis(index), watts);
             order.filledWh += (long) order.sign * event.getChangeEnergyWh(index);
-            // The benchmark changes no limit, so nothing may be curtailed.
-            FillKind expectedKind = order.sign * watts > 0 ? FillKind.FILL : FillKind.RELEASE;
+            boolean isCurtailment =
+                    event.getChangeKind(index) == FillKind.CURTAILMENT && isCurtailableFeeder.test(event.getFeederId());
+            FillKind reductionKind = isCurtailment ? FillKind.CURTAILMENT : FillKind.RELEASE;
+            FillKind expectedKind = order.sign * watts > 0 ? FillKind.FILL : reductionKind;
             if (event.getChangeKind(index) != expectedKind) {
                 report(Check.SCHEDULE, event, "has a " + event.getChangeKind(index) + " of " + watts + " W");
             } else if (expectedKind == FillKind.FILL) {

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
@@ -35,6 +37,33 @@ final class Period {
     @JsonProperty
     long followerLagEntries;
 
+    /** The commands that the load generator sent late, although their client had capacity. */
+    @JsonProperty
+    long lateCommands;
+
+    /** The use of each node's cores, by node id. */
+    @JsonProperty
+    final Map<String, CpuUsage> nodeCpu = new LinkedHashMap<>();
+
+    /** The use of each load generator's cores, by partition number. */
+    @JsonProperty
+    final Map<String, CpuUsage> generatorCpu = new LinkedHashMap<>();
+
+    /** Busy and available CPU time, in any one unit. */
+    record CpuUsage(long busy, long available) {
+        CpuUsage plus(CpuUsage other) {
+            return new CpuUsage(busy + other.busy, available + other.available);
+        }
+
+        CpuUsage minus(CpuUsage other) {
+            return new CpuUsage(busy - other.busy, available - other.available);
+        }
+
+        long computePercent() {
+            return Math.round(100.0 * busy / Math.max(1, available));
+        }
+    }
+
     @JsonCreator
     static Period decode(@JsonProperty("latencyMicros") String histogram) throws DataFormatException {
         Period period = new Period();
@@ -49,6 +78,9 @@ final class Period {
             sum.failures += period.failures;
             sum.overloadRefusals += period.overloadRefusals;
             sum.decisionsReceived += period.decisionsReceived;
+            sum.lateCommands += period.lateCommands;
+            period.nodeCpu.forEach((id, usage) -> sum.nodeCpu.merge(id, usage, CpuUsage::plus));
+            period.generatorCpu.forEach((id, usage) -> sum.generatorCpu.merge(id, usage, CpuUsage::plus));
             sum.followerLagEntries = Math.max(sum.followerLagEntries, period.followerLagEntries);
         }
         return sum;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Measures the CPU time of the local nodes, and the CPU and GC time of this process, from its creation. */
+/** Measures the CPU time of the local nodes, and the CPU time and GC pauses of this process, from its creation. */
 final class ResourceSampler {
     private final Map<Long, Long> startCpuMillisByPid = new HashMap<>();
     private final long startOwnCpuMillis = readOwnCpuMillis();
@@ -38,12 +38,14 @@ final class ResourceSampler {
                 .map(Duration::toMillis);
     }
 
-    private static long readOwnCpuMillis() {
+    static long readOwnCpuMillis() {
         return readCpuMillis(ProcessHandle.current().pid()).orElse(0L);
     }
 
+    /** A concurrent collector reports its pauses and its cycles through separate beans. */
     private static long readGcMillis() {
         return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
     }

@@ -2,12 +2,18 @@ package org.gridmarket.simulation.bench;
 
 import java.util.Map;
 
-/** A figure that combines across shards and load machines, as a sum or, if its name starts with MAX, as a maximum. */
+/** A figure that combines across clients and load machines, as a sum or, if its name starts with MAX, as a maximum. */
 enum Total {
     PLACES,
     AMENDMENTS,
     CANCELS,
     MARKET_REFUSALS,
+    /** The herd's decisions that changed a schedule, and those that both released and filled. */
+    HERD_CHANGES,
+    HERD_MOVES,
+    FAILED_OPERATIONS,
+    DERATINGS,
+    CURTAILMENTS,
     EVENTS,
     SCHEDULE_CHANGES,
     QUOTES,
@@ -24,8 +30,11 @@ enum Total {
     MAX_SERVER_CPU_MILLIS,
     MAX_QUOTE_AGE_MILLIS,
     MAX_EXECUTED_QUOTE_AGE_MILLIS,
+    MAX_EVENT_LAG_MILLIS,
     MAX_SEND_LAG_MICROS,
     MAX_BOOK_FILL_MILLIS,
+    /** The market time at which the measured period started. */
+    MAX_START_MILLIS,
     /** From the start of the warm-up. */
     MAX_DECISION_TIME_MICROS;
 

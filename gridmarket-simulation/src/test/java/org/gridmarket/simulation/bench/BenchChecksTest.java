@@ -3,6 +3,8 @@ package org.gridmarket.simulation.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,8 +12,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -19,20 +22,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.Settlement;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.MarketMessage;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardOutput;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
-import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DecodedEvent;
@@ -42,11 +48,8 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the benchmark's commands through a real shard, then shows that each check detects a planted fault. */
 class BenchChecksTest {
-    private static final BenchScenario SCENARIO = new BenchScenario(400, 3);
-    private static final List<String> FEEDER_IDS = SCENARIO.getNetwork().getNodes().stream()
-            .filter(node -> node.kind() == NodeKind.FEEDER)
-            .map(NetworkNode::id)
-            .toList();
+    private static final BenchScenario SCENARIO = new BenchScenario(400, 3, 3);
+    private static final List<String> FEEDER_IDS = SCENARIO.listFeederIds();
     private static final List<DeviceProfile> PROFILES = FEEDER_IDS.stream()
             .flatMap(id -> SCENARIO.listProfiles(id).stream())
             .toList();
@@ -96,6 +99,62 @@ class BenchChecksTest {
         runChecks(EVENTS.stream().filter(event -> event.getSequence() != 2).toList(), DEVICES, SETTLEMENT);
 
         assertViolation("follows event 1");
+    }
+
+    @Test
+    void detectsARepeatedEvent() {
+        List<DecodedEvent> events = new ArrayList<>(EVENTS);
+        events.add(1, EVENTS.get(0));
+
+        runChecks(events, DEVICES, SETTLEMENT);
+
+        assertViolation("follows event 1");
+    }
+
+    @Test
+    void detectsReorderedEvents() {
+        runChecks(Lists.reverse(EVENTS), DEVICES, SETTLEMENT);
+
+        assertViolation("follows event 0");
+    }
+
+    @Test
+    void detectsAFeedThatLacksADevicesLastDecision() {
+        ClientChecker checker = new ClientChecker(0, DEVICES, feederId -> false, violations);
+        checker.acceptAnswer(createAnswer(EVENTS.get(0)));
+
+        checker.checkArrivals();
+        checker.finish(new EnumMap<>(Total.class));
+
+        assertViolation("the 0 decisions in the event feed of client 0 differ from its 1 answers");
+    }
+
+    @Test
+    void detectsAnotherClientsEvent() {
+        ClientChecker checker = new ClientChecker(0, List.of(), feederId -> false, violations);
+        checker.acceptEvent(1, EVENTS.get(0));
+
+        checker.checkArrivals();
+
+        assertViolation("does not own the device");
+    }
+
+    @Test
+    void detectsACurtailmentWithoutADerating() {
+        runWithOverride("getChangeKind", event -> FillKind.CURTAILMENT);
+
+        assertViolation("has a CURTAILMENT");
+    }
+
+    @Test
+    void detectsAFlowAboveAnEffectiveDerating() {
+        FinalState state = runChecks(EVENTS, DEVICES, SETTLEMENT);
+        Operation.SetLimit derating = new Operation.SetLimit(FEEDER_IDS.get(0), 0, Limits.MAX_TIME_MILLIS, 0, 0);
+
+        new FinalState(state.cutMillis(), state.flowSteps(), state.unsettledCharges(), List.of(derating))
+                .checkLimitsAndCharges(SCENARIO, violations);
+
+        assertViolation("node '" + FEEDER_IDS.get(0) + "'");
     }
 
     @Test
@@ -189,18 +248,18 @@ class BenchChecksTest {
     }
 
     @Test
-    void detectsParentOverloadsThatOnlyTheSumOfShardsShows() {
+    void detectsParentOverloadsThatOnlyTheSumOfPartitionsShows() {
         NetworkNode root = SCENARIO.getNetwork().getRoots().get(0);
         String substationId =
                 SCENARIO.getNetwork().getChildren(root.id()).get(0).id();
         long watts = root.importLimitWatts() / 20;
-        FlowSteps share = new FlowSteps(
-                substationId,
-                Map.of(BenchScenario.toMarketMillis(27), watts, BenchScenario.toMarketMillis(27.1), -watts));
+        FinalState share = new FinalState(0, new NodeSeries(), new NodeSeries(), List.of());
+        share.flowSteps().add(substationId, BenchScenario.toMarketMillis(27), watts);
+        share.flowSteps().add(substationId, BenchScenario.toMarketMillis(27.1), -watts);
 
-        LimitAudit.checkFinalSchedule(SCENARIO, List.of(share), violations);
+        share.checkLimitsAndCharges(SCENARIO, violations);
         assertThat(violations.listExamples()).isEmpty();
-        LimitAudit.checkFinalSchedule(SCENARIO, Collections.nCopies(20, share), violations);
+        FinalState.merge(Collections.nCopies(20, share)).checkLimitsAndCharges(SCENARIO, violations);
 
         assertViolation("node '" + substationId + "'");
         assertViolation("node '" + root.id() + "'");
@@ -208,17 +267,21 @@ class BenchChecksTest {
 
     @Test
     void detectsTheDecisionOfAnotherCommand() {
-        ShardLoad load = createLoad(
-                new LoadProfile(1, 0, 1, 1, 0, 0), new CommandResult.Decided(EVENTS.get(EVENTS.size() - 1), false));
+        ClientChecker checker = new ClientChecker(0, DEVICES, feederId -> false, violations);
+        CommandResult result = new CommandResult.Decided(EVENTS.get(EVENTS.size() - 1), false);
 
-        load.placeInitialOrder(result -> {});
+        createLoad(new LoadProfile(1, 0, 1, 1, 0, 0), result, checker::acceptAnswer)
+                .placeInitialOrders(1);
+        checker.checkArrivals();
 
         assertViolation("was answered with");
     }
 
     @Test
     void measuresLatencyFromTheIntendedSendTime() {
-        ShardLoad load = createLoad(new LoadProfile(1000, 1, 2, 5, 1, 1), new CommandResult.UnknownDevice());
+        LoadProfile profile = new LoadProfile(1000, 1, 2, 5, 1, 1);
+        ArrivalRecorder recorder = new ArrivalRecorder(profile, 0, 0);
+        ClientLoad load = createLoad(profile, new CommandResult.UnknownDevice(), recorder::recordAnswer);
 
         // The sender has stalled for 10 s, and every answer is immediate.
         load.start(System.nanoTime() - TimeUnit.SECONDS.toNanos(10));
@@ -226,12 +289,63 @@ class BenchChecksTest {
             load.sendDueCommands();
         }
 
-        List<Period> seconds = load.getMeasurements().seconds();
+        List<Period> seconds = recorder.getMeasurements().seconds();
         assertThat(seconds.get(0).computeLatencyMillis(0)).isGreaterThan(8900);
         assertThat(seconds.get(1).getCommandCount()).isCloseTo(1000, within(150L));
         assertThat(seconds.get(2).getCommandCount())
                 .isCloseTo(5000, within(300L))
-                .isEqualTo(seconds.get(2).failures);
+                .isEqualTo(seconds.get(2).failures)
+                .isEqualTo(seconds.get(2).lateCommands);
+    }
+
+    @Test
+    void reportsAWorstWindowThatTheOverallPercentileHides() {
+        LoadProfile profile = new LoadProfile(1, 5, 200, 1, 0, 0);
+        List<Period> seconds = Period.createSeconds(profile);
+        seconds.forEach(second -> second.recordLatency(TimeUnit.MILLISECONDS.toNanos(10)));
+        seconds.get(5 + 50).recordLatency(TimeUnit.SECONDS.toNanos(2));
+
+        JsonNode summary = buildSummary(profile, seconds);
+
+        assertThat(summary.at("/p99Millis").asDouble()).isCloseTo(10, within(1.0));
+        assertThat(summary.at("/worstWindow/p99Millis").asDouble()).isCloseTo(2000, within(20.0));
+        assertThat(summary.at("/worstWindow/startSecond").asInt()).isBetween(41, 50);
+        assertThat(summary.get("generatorSaturated").asBoolean()).isFalse();
+        seconds.get(5 + 70).generatorCpu.put("1", new Period.CpuUsage(95, 100));
+        assertThat(buildSummary(profile, seconds).get("generatorSaturated").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void givesUnevenClientsDevicesAcrossTheNetwork() {
+        Map<Integer, List<Device>> devicesByOwner =
+                DEVICES.stream().collect(Collectors.groupingBy(device -> DeviceOwners.parseClientIndex(device.id())));
+
+        assertThat(devicesByOwner.values())
+                .hasSize(3)
+                .allSatisfy(devices -> assertThat(
+                                devices.stream().map(Device::feederId).distinct())
+                        .hasSizeGreaterThan(FEEDER_IDS.size() * 2 / 3));
+        assertThat(devicesByOwner.get(0)).hasSizeGreaterThan(DEVICES.size() * 2 / 5);
+        assertThat(devicesByOwner.get(2)).hasSizeLessThan(DEVICES.size() * 3 / 10);
+    }
+
+    @Test
+    void movesAnOrderToADisjointWindowInEachTurnOfAHerd() {
+        CommandMix mix = new CommandMix(
+                PROFILES.stream()
+                        .filter(profile -> profile.terms().side() == Side.BUY)
+                        .limit(1)
+                        .toList(),
+                4);
+        mix.placeMainOrder();
+
+        OrderTerms first = Objects.requireNonNull(mix.moveNextWindow().command().terms());
+        OrderTerms second =
+                Objects.requireNonNull(mix.moveNextWindow().command().terms());
+
+        assertThat(OperatorScript.PRICE_RISE_START_MILLIS)
+                .isBetween(first.deadlineMillis(), second.earliestStartMillis());
     }
 
     @Test
@@ -270,18 +384,64 @@ class BenchChecksTest {
                         .isNotEqualTo((Long) command.terms().energyWh()));
     }
 
-    private ShardLoad createLoad(LoadProfile profile, CommandResult answer) {
-        return new ShardLoad(
-                PROFILES, 5, profile, 1, (command, feederId, callback) -> callback.accept(answer), violations);
+    private static Workload createWorkload(LoadProfile profile) {
+        return new Workload(
+                profile,
+                new Disturbances(false, Disturbances.NONE, Disturbances.NONE, Disturbances.NONE),
+                ClientSettings.DEFAULTS);
     }
 
-    private void runChecks(List<DecodedEvent> events, List<Device> devices, List<SettlementRow> settlement) {
-        ChargeAudit charges = new ChargeAudit(SCENARIO.getParameters().getSlotMillis(), violations);
-        ShardChecker checker = new ShardChecker(SCENARIO, FEEDER_IDS, devices, charges, violations);
-        events.forEach(event -> checker.acceptEvent(1, event));
-        checker.holdEvents();
-        LimitAudit.checkFinalSchedule(SCENARIO, checker.finish(Map.of(), new EnumMap<>(Total.class)), violations);
-        charges.compare(settlement, Set.of());
+    private static ClientLoad createLoad(LoadProfile profile, CommandResult result, Consumer<Answer> listener) {
+        return new ClientLoad(
+                PROFILES,
+                5,
+                createWorkload(profile),
+                1,
+                (command, feederId, callback) -> callback.accept(result),
+                listener);
+    }
+
+    private static Answer createAnswer(DecodedEvent decision) {
+        return new Answer(
+                Objects.requireNonNull(decision.getCommand()),
+                new CommandResult.Decided(decision, false),
+                Answer.UNTIMED,
+                0,
+                0);
+    }
+
+    private static JsonNode buildSummary(LoadProfile profile, List<Period> seconds) {
+        BenchResult result = new BenchResult(
+                new BenchResult.Settings(400, 3, 3, createWorkload(profile), new Servers(3, 1, false, false), 1),
+                List.of(1),
+                new Measurements(seconds, Map.of(), List.of()),
+                new FinalState(0, new NodeSeries(), new NodeSeries(), List.of()));
+        return new BenchReport(SCENARIO, result).buildSummary();
+    }
+
+    /** Delivers each event to its owner. The checks then receive the events client by client, not in commit order. */
+    private FinalState runChecks(List<DecodedEvent> events, List<Device> devices, List<SettlementRow> settlement) {
+        List<ClientChecker> clients = IntStream.range(0, SCENARIO.getOwners().getClientCount())
+                .mapToObj(index -> new ClientChecker(index, devices, feederId -> false, violations))
+                .toList();
+        for (DecodedEvent event : events) {
+            ClientChecker owner = clients.get(DeviceOwners.parseClientIndex(event.getDeviceId()));
+            owner.acceptEvent(1, event);
+            if (event.getCommand() != null) {
+                owner.acceptAnswer(createAnswer(event));
+            }
+        }
+        RunChecker checker = new RunChecker(
+                clients,
+                LimitAudit.createForAllClients(SCENARIO, feederId -> 1, violations),
+                new ChargeAudit(SCENARIO.getParameters().getSlotMillis(), violations));
+        FinalState state = checker.finish(
+                BenchScenario.toMarketMillis(18.1),
+                new Settlement(settlement, Map.of(), 0),
+                List.of(),
+                new EnumMap<>(Total.class));
+        state.checkLimitsAndCharges(SCENARIO, violations);
+        return state;
     }
 
     private void runWithOverride(String getterName, Function<DeviceEvent, Object> override) {

@@ -26,7 +26,7 @@ public final class EngineBenchmark {
 
     /** Takes the device count, the seed, and any number of phases as {@code COMMANDS_PER_SECOND:SECONDS} or {@code reprice}. */
     public static void main(String[] arguments) {
-        BenchScenario scenario = new BenchScenario(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]));
+        BenchScenario scenario = new BenchScenario(Integer.parseInt(arguments[0]), 1, Long.parseLong(arguments[1]));
         new EngineBenchmark().run(scenario, List.of(arguments).subList(2, arguments.length));
     }
 

@@ -1,0 +1,13 @@
+package org.gridmarket.simulation.bench;
+
+/**
+ * What happens to the market during a run. Each offset counts from the start of the measured period, or is {@link #NONE}.
+ *
+ * @param priceHerd whether a price change causes the herd, whose extra commands then move their orders' windows
+ * @param slotBoundarySeconds the offset at which the first slot should end
+ */
+public record Disturbances(boolean priceHerd, int slotBoundarySeconds, int windDropSeconds, int stormStartSeconds) {
+    public static final int NONE = -1;
+
+    static final int STORM_SECONDS = 10;
+}
