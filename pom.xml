@@ -17,6 +17,7 @@
 
   <modules>
     <module>gridmarket-core</module>
+    <module>gridmarket-files</module>
     <module>gridmarket-protocol</module>
     <module>gridmarket-scenario</module>
     <module>gridmarket-replication</module>
@@ -47,6 +48,11 @@
       <dependency>
         <groupId>org.gridmarket</groupId>
         <artifactId>gridmarket-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

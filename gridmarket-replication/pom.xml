@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-files</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>
       <!-- This module supplies the transport and the storage. Bolt would bring Hessian and netty-all. -->

@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-core</artifactId>
     </dependency>
     <dependency>

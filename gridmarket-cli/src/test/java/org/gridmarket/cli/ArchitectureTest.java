@@ -17,6 +17,9 @@ import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import java.io.File;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.CopyOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +126,17 @@ class ArchitectureTest {
                 .accessTargetWhere(describe(
                         "the target reads the wall clock",
                         (JavaAccess<?> access) -> access.getName().matches("currentTimeMillis|now")))
+                .check(ALL_CLASSES);
+    }
+
+    /** A rename is durable only after an fsync of its directory. */
+    @Test
+    void onlyDurableFilesRenames() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("org.gridmarket.files", "org.gridmarket.faultcheck..")
+                .should()
+                .callMethod(Files.class, "move", Path.class, Path.class, CopyOption[].class)
                 .check(ALL_CLASSES);
     }
 

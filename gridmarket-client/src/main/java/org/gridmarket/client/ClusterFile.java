@@ -9,11 +9,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,13 +86,8 @@ public record ClusterFile(String operatorToken, @Nullable String caCertificate, 
     /** Atomically replaces {@code path} with a file that only its owner can read. */
     public void write(Path path) {
         try {
-            // On POSIX file systems, a temporary file is created with mode 600.
-            Path temporary = Files.createTempFile(path.toAbsolutePath().getParent(), FILE_NAME, ".tmp");
-            Files.writeString(
-                    temporary,
-                    MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n",
-                    StandardOpenOption.SYNC);
-            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.writePrivateFile(
+                    path, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write " + path, exception);
         }

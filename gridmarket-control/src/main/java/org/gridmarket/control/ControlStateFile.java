@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
-import org.gridmarket.replication.storage.PrivateFiles;
 
 /** A stored control state: a CRC-32C, then the protobuf message, which carries the format version. */
 public final class ControlStateFile {
@@ -18,7 +18,7 @@ public final class ControlStateFile {
         byte[] message = state.toByteArray();
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + message.length);
         content.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);
-        PrivateFiles.writeAtomically(file, content.array());
+        DurableFiles.writePrivateFile(file, content.array());
     }
 
     public static ControlState readState(Path file) throws IOException {

@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicatedLog;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.ShardHost;
 import org.jspecify.annotations.Nullable;
@@ -116,9 +116,9 @@ final class LocalReplicas {
         }
         // The rename keeps a crash from leaving part of a replica.
         Path trashDirectory = controlDirectory.path().resolveSibling("deleted");
-        PrivateFiles.deleteRecursively(trashDirectory);
-        PrivateFiles.moveAtomically(directory, trashDirectory);
-        PrivateFiles.deleteRecursively(trashDirectory);
+        DurableFiles.deleteRecursively(trashDirectory);
+        DurableFiles.moveAtomically(directory, trashDirectory);
+        DurableFiles.deleteRecursively(trashDirectory);
     }
 
     private ShardDirectory getShardDirectory(int shardId) {

@@ -4,9 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 
 /** A directory of intermediate files, deleted on close or when the JVM shuts down. */
 public final class TemporaryDirectory implements AutoCloseable {
@@ -43,7 +42,7 @@ public final class TemporaryDirectory implements AutoCloseable {
     public void publishFile(String fileName) {
         try {
             if (Files.exists(path.resolve(fileName))) {
-                Files.move(path.resolve(fileName), path.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
+                DurableFiles.moveAtomically(path.resolve(fileName), path.resolveSibling(fileName));
             } else {
                 Files.deleteIfExists(path.resolveSibling(fileName));
             }
@@ -63,14 +62,8 @@ public final class TemporaryDirectory implements AutoCloseable {
     }
 
     private synchronized void deleteFiles() {
-        if (!Files.exists(path)) {
-            return;
-        }
-        try (Stream<Path> files = Files.list(path)) {
-            for (Path file : files.toList()) {
-                Files.delete(file);
-            }
-            Files.delete(path);
+        try {
+            DurableFiles.deleteRecursively(path);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -3,13 +3,12 @@ package org.gridmarket.shard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.v1.log.SkippedInput;
 import org.gridmarket.protocol.v1.log.SkippedInputList;
 
@@ -61,9 +60,6 @@ public final class SkippedInputs {
     }
 
     void save(Path file) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.deleteIfExists(temporaryFile);
-        Files.write(temporaryFile, toList().toByteArray(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.writeAtomically(file, toList().toByteArray());
     }
 }

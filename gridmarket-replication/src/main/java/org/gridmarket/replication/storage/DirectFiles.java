@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.zip.CRC32C;
+import org.gridmarket.files.DurableFiles;
 
 /**
  * Sequential I/O on large files that bypasses the page cache, where the file system allows that. On a virtual machine a

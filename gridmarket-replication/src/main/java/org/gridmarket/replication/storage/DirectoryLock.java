@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.Set;
+import org.gridmarket.files.DurableFiles;
 
 /** Keeps a replica's directory from being used by two replicas, or by a replica and an offline tool. */
 public final class DirectoryLock implements Closeable {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 
 /**

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.files.DurableFiles;
 
 /** One file of consecutive log records. One thread writes; any thread reads, without waiting for an append's fsync. */
 final class Segment implements Closeable {
@@ -29,7 +30,7 @@ final class Segment implements Closeable {
     }
 
     static Segment create(Path directory, long firstIndex) throws IOException {
-        Path file = directory.resolve(DurableFiles.formatIndex(firstIndex) + SUFFIX);
+        Path file = directory.resolve(LogFiles.formatIndex(firstIndex) + SUFFIX);
         DurableFiles.writeAtomically(file, FileFormat.encodeBlock(new byte[0]));
         return new Segment(file, firstIndex, true);
     }
@@ -112,7 +113,7 @@ final class Segment implements Closeable {
     synchronized LogRecord readRecord(long index) throws IOException {
         int offset = offsets.get((int) (index - firstIndex));
         ByteBuffer buffer = ByteBuffer.allocate(offsets.get((int) (index - firstIndex) + 1) - offset);
-        LogRecord record = RecordHeader.decodeRecord(DurableFiles.readFully(file, channel, offset, buffer), 0);
+        LogRecord record = RecordHeader.decodeRecord(LogFiles.readFully(file, channel, offset, buffer), 0);
         if (record == null || record.getIndex() != index) {
             throw createDamagedRecordException(index);
         }

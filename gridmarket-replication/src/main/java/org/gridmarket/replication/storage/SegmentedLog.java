@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class SegmentedLog implements Closeable {
     }
 
     private synchronized void loadSegments(boolean writable) throws IOException {
-        NavigableMap<Long, Path> files = DurableFiles.listByIndex(directory, Segment.SUFFIX);
+        NavigableMap<Long, Path> files = LogFiles.listByIndex(directory, Segment.SUFFIX);
         Segment segment = null;
         for (Map.Entry<Long, Path> file : files.entrySet()) {
             long firstIndex = file.getKey();

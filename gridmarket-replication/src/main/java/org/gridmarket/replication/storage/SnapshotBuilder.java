@@ -3,7 +3,6 @@ package org.gridmarket.replication.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -90,10 +90,10 @@ public final class SnapshotBuilder {
     private SnapshotFile archiveLog() throws IOException {
 
         long firstIndex = previous.manifest().getIndex() + 1;
-        Path path = staged.directory().resolve(DurableFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
+        Path path = staged.directory().resolve(LogFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
         ArchiveFiles.writeRecords(path, storage.log(), firstIndex, index);
         SnapshotFile file = syncFile(SnapshotFile.Kind.ARCHIVE, path, Files.size(path));
-        Files.move(path, staged.getPath(file), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.moveAtomically(path, staged.getPath(file));
         return file;
     }
 

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
@@ -92,8 +92,7 @@ public final class SnapshotImporter {
         if (!StoredSnapshot.hasContent(partialFile, file)) {
             throw new IOException(downloadPath + ": checksum mismatch after the download");
         }
-        DurableFiles.syncPath(partialFile);
-        Files.move(partialFile, downloadPath, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.moveAtomically(partialFile, downloadPath);
     }
 
     private static void checkName(SnapshotFile file) throws IOException {

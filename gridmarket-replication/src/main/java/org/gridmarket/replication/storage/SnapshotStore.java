@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class SnapshotStore {
 
     SnapshotStore(Path directory) throws IOException {
         this.directory = directory;
-        NavigableMap<Long, Path> snapshots = DurableFiles.listByIndex(directory, "");
+        NavigableMap<Long, Path> snapshots = LogFiles.listByIndex(directory, "");
         this.latest = snapshots.isEmpty()
                 ? null
                 : StoredSnapshot.load(snapshots.lastEntry().getValue());
@@ -98,7 +99,7 @@ public final class SnapshotStore {
     StoredSnapshot commitSnapshot(StoredSnapshot staged) throws IOException {
         long index = staged.manifest().getIndex();
         StoredSnapshot committed =
-                new StoredSnapshot(directory.resolve(DurableFiles.formatIndex(index)), staged.manifest());
+                new StoredSnapshot(directory.resolve(LogFiles.formatIndex(index)), staged.manifest());
         staged.saveManifest();
         DurableFiles.syncPath(directory);
         DurableFiles.moveAtomically(staged.directory(), committed.directory());
@@ -107,7 +108,7 @@ public final class SnapshotStore {
             latestNanos = stagedNanos;
         }
         for (Map.Entry<Long, Path> older :
-                DurableFiles.listByIndex(directory, "").headMap(index).entrySet()) {
+                LogFiles.listByIndex(directory, "").headMap(index).entrySet()) {
             if (findPinned(older.getKey()).isEmpty()) {
                 DurableFiles.deleteRecursively(older.getValue());
             }

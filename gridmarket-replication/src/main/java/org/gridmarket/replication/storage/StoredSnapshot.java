@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.KeptSnapshot;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -158,7 +159,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
     public ByteBuffer readChunk(SnapshotFile file, long offsetBytes, int maxBytes) throws IOException {
         ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(maxBytes, file.getLengthBytes() - offsetBytes));
         try (FileChannel channel = FileChannel.open(getPath(file))) {
-            return DurableFiles.readFully(getPath(file), channel, offsetBytes, chunk);
+            return LogFiles.readFully(getPath(file), channel, offsetBytes, chunk);
         }
     }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.VoteState;
 
 /**

@@ -1,8 +1,6 @@
 package org.gridmarket.server.launcher;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -25,6 +23,7 @@ import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
@@ -35,7 +34,6 @@ import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSupplier;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
 
@@ -117,12 +115,10 @@ public record ClusterBackup(Path directory) {
         Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
         try {
             new ClusterBackup(partialDirectory).copyCluster(cluster, snapshots);
-            Files.move(partialDirectory, directory);
+            DurableFiles.moveAtomically(partialDirectory, directory);
             return snapshots.size();
         } catch (IOException | RuntimeException exception) {
-            if (Files.exists(partialDirectory)) {
-                MoreFiles.deleteRecursively(partialDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            DurableFiles.deleteRecursively(partialDirectory);
             throw exception;
         } finally {
             snapshots.values().stream()
@@ -144,7 +140,7 @@ public record ClusterBackup(Path directory) {
                 || !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
             throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
         }
-        PrivateFiles.createDirectories(directory);
+        DurableFiles.createPrivateDirectories(directory);
         importSnapshots(snapshots);
         ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
     }

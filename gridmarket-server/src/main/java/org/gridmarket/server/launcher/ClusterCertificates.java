@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.replication.storage.PrivateFiles;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.server.security.CertificateAuthority;
 import org.gridmarket.server.security.CertificateAuthority.Credentials;
@@ -38,8 +38,8 @@ record ClusterCertificates(Path directory) {
 
     private String storeAuthority(CertificateAuthority authority, List<NodeBundle> bundles) throws IOException {
         Credentials credentials = authority.getCredentials();
-        PrivateFiles.writeAtomically(directory.resolve(CERTIFICATE_FILE_NAME), credentials.certificatePem());
-        PrivateFiles.writeAtomically(directory.resolve(KEY_FILE_NAME), credentials.privateKeyPem());
+        DurableFiles.writePrivateFile(directory.resolve(CERTIFICATE_FILE_NAME), credentials.certificatePem());
+        DurableFiles.writePrivateFile(directory.resolve(KEY_FILE_NAME), credentials.privateKeyPem());
         certifyNodes(bundles);
         return credentials.certificatePem();
     }

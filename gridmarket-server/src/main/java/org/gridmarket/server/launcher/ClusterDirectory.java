@@ -10,10 +10,10 @@ import java.util.stream.Collectors;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -51,7 +51,7 @@ public record ClusterDirectory(Path path) {
             state = backup.mergeState(state);
         }
         createDirectory();
-        PrivateFiles.deleteRecursively(stagingDirectory);
+        DurableFiles.deleteRecursively(stagingDirectory);
         boolean tls = specification.usesTls();
         List<NodeBundle> bundles = new ArrayList<>();
         for (Member member : state.getMembersList()) {
@@ -64,14 +64,14 @@ public record ClusterDirectory(Path path) {
                 .toList();
         new ClusterFile(operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes)
                 .write(getClusterFilePath());
-        PrivateFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
+        DurableFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
     }
 
     /** Deletes a stopped cluster's nodes and cluster.json. If that is interrupted, the next creation completes it. */
     public void deleteCluster() throws IOException {
-        PrivateFiles.moveAtomically(getBundlesDirectory(), getStagingDirectory());
+        DurableFiles.moveAtomically(getBundlesDirectory(), getStagingDirectory());
         Files.deleteIfExists(getClusterFilePath());
-        PrivateFiles.deleteRecursively(getStagingDirectory());
+        DurableFiles.deleteRecursively(getStagingDirectory());
     }
 
     public List<NodeBundle> readBundles() {
@@ -98,7 +98,7 @@ public record ClusterDirectory(Path path) {
         List<Member> members = specification.listNewMembers(state);
         List<NodeBundle> bundles = new ArrayList<>();
         for (Member member : members) {
-            PrivateFiles.deleteRecursively(getBundleDirectory(member.getId()));
+            DurableFiles.deleteRecursively(getBundleDirectory(member.getId()));
             NodeBundle bundle = writeBundle(getBundlesDirectory(), specification, member, template.initialState());
             bundle.writeMembership(state.toBuilder().addAllMembers(members).build());
             bundles.add(bundle);

@@ -15,6 +15,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.control.StatusReports;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -30,7 +31,6 @@ import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.replication.storage.PrivateFiles;
 
 /** An operator's side of the {@code Maintenance} service. The methods block. */
 public final class ClusterMaintenance {
@@ -66,7 +66,7 @@ public final class ClusterMaintenance {
                             .build());
         } catch (InvalidInputException refusal) {
             for (Member member : members) {
-                PrivateFiles.deleteRecursively(directory.getBundleDirectory(member.getId()));
+                DurableFiles.deleteRecursively(directory.getBundleDirectory(member.getId()));
             }
             throw refusal;
         }

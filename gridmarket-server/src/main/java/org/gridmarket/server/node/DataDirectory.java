@@ -20,9 +20,9 @@ import org.gridmarket.control.ControlDirectory;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaDirectories;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +55,7 @@ public final class DataDirectory {
     /** Creates the node's replicas of a new cluster, empty or from a backup.
      * Only cluster creation calls it: a node never bootstraps. */
     public void formatReplicas(@Nullable Path backupShardsDirectory) throws IOException {
-        PrivateFiles.createDirectories(path);
+        DurableFiles.createPrivateDirectories(path);
         checkIdentity();
         getControlDirectory().writeInitialState(bundle.initialState());
         for (ShardAssignment shard : new ControlView(bundle.initialState()).listShardsOfNode(bundle.getNodeId())) {
@@ -124,7 +124,7 @@ public final class DataDirectory {
     /** Creates the directory if it is missing, and locks it until the result is closed. */
     Closeable acquireLock() throws IOException, InterruptedException {
         if (!Files.isDirectory(path)) {
-            PrivateFiles.createDirectories(path);
+            DurableFiles.createPrivateDirectories(path);
         }
         retryUntilWritten(this::checkIdentity);
         FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -174,7 +174,7 @@ public final class DataDirectory {
                 ? Files.readString(identityFile, StandardCharsets.ISO_8859_1).strip()
                 : "";
         if (actual.isEmpty()) {
-            PrivateFiles.writeAtomically(identityFile, expected + "\n");
+            DurableFiles.writePrivateFile(identityFile, expected + "\n");
         } else if (!actual.equals(expected)) {
             throw new InvalidInputException(
                     "data directory " + path + " belongs to " + actual + ", not to " + expected);

@@ -12,9 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
@@ -109,16 +109,16 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
 
     /** Writes the bundle's files, except for the certificates. */
     public void writeFiles() throws IOException {
-        PrivateFiles.createDirectories(directory);
-        PrivateFiles.writeAtomically(directory.resolve(SETTINGS_FILE_NAME), JSON.writeValueAsString(settings) + "\n");
-        PrivateFiles.writeAtomically(
+        DurableFiles.createPrivateDirectories(directory);
+        DurableFiles.writePrivateFile(directory.resolve(SETTINGS_FILE_NAME), JSON.writeValueAsString(settings) + "\n");
+        DurableFiles.writePrivateFile(
                 directory.resolve(INITIAL_STATE_FILE_NAME), TextFormat.printer().printToString(initialState));
         List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
         if (!resolveBindAddress().isLoopbackAddress()) {
             jvmOptions.removeIf(option -> option.startsWith("-Xm"));
             jvmOptions.addAll(DEDICATED_JVM_OPTIONS);
         }
-        PrivateFiles.writeAtomically(getJvmOptionsFile(), String.join("\n", jvmOptions) + "\n");
+        DurableFiles.writePrivateFile(getJvmOptionsFile(), String.join("\n", jvmOptions) + "\n");
     }
 
     /** Records the nodes and shards of {@code state}, for a start with an empty data directory. */
@@ -127,7 +127,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
                 .addAllMembers(state.getMembersList())
                 .addAllShards(state.getShardsList())
                 .build();
-        PrivateFiles.writeAtomically(
+        DurableFiles.writePrivateFile(
                 directory.resolve(MEMBERSHIP_FILE_NAME), TextFormat.printer().printToString(membership));
     }
 

@@ -18,7 +18,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.replication.storage.PrivateFiles;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.security.CertificateAuthority.Credentials;
 
@@ -38,9 +38,9 @@ public final class NodeTls {
     }
 
     public void writeFiles(String authorityCertificatePem, Credentials credentials) throws IOException {
-        PrivateFiles.writeAtomically(authorityCertificateFile, authorityCertificatePem);
-        PrivateFiles.writeAtomically(certificateFile, credentials.certificatePem());
-        PrivateFiles.writeAtomically(privateKeyFile, credentials.privateKeyPem());
+        DurableFiles.writePrivateFile(authorityCertificateFile, authorityCertificatePem);
+        DurableFiles.writePrivateFile(certificateFile, credentials.certificatePem());
+        DurableFiles.writePrivateFile(privateKeyFile, credentials.privateKeyPem());
     }
 
     public Path getAuthorityCertificateFile() {

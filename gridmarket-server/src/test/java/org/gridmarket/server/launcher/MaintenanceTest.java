@@ -33,11 +33,11 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
-import org.gridmarket.replication.storage.PrivateFiles;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
@@ -154,7 +154,7 @@ class MaintenanceTest {
             assertThat(listOrderIds(client)).containsExactlyInAnyOrder("first", "second", "third");
             assertThat(maintenance.readState().getVersion()).isGreaterThan(1L << Integer.SIZE);
         }
-        PrivateFiles.deleteRecursively(directory.resolve("nodes/node-2"));
+        DurableFiles.deleteRecursively(directory.resolve("nodes/node-2"));
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 

@@ -7,7 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,7 +191,7 @@ public final class History implements Closeable {
             if (closed) {
                 throw new IOException("history " + directory + " was closed during a compaction");
             }
-            Files.move(temporaryDirectory.resolve(name), compacted.file(), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.moveAtomically(temporaryDirectory.resolve(name), compacted.file());
             compactedByStartPosition.put(compacted.startPosition(), compacted);
             retainedPosition = compacted.endPosition();
             Files.delete(segment.file());
