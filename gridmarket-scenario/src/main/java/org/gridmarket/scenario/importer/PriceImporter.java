@@ -74,6 +74,10 @@ public final class PriceImporter {
                 .flatMap(importer::buildPublications)
                 .sorted(TimelineEntry.BY_TIME)
                 .toList();
+        List<Long> periodMinutes = prices.listPeriodMinutes();
+        if (!periodMinutes.equals(List.of(Duration.ofMillis(importer.slotMillis).toMinutes()))) {
+            notes.accept("the file's periods last " + periodMinutes + " minutes, and each slot gets their mean price");
+        }
         notes.accept("the scenario's first day, " + importer.startDate + ", has the prices of " + importer.priceDate);
         if (importer.hasRepeatedPrices) {
             notes.accept("the prices do not cover the whole scenario, so they repeat from " + importer.priceDate);

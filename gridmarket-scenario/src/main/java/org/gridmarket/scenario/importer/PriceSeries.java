@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.gridmarket.core.InvalidInputException;
@@ -49,6 +50,16 @@ public final class PriceSeries {
             fromMillis = toMillis;
         }
         return (int) Math.rint((double) weightedSum / durationMillis);
+    }
+
+    /** Returns the distinct lengths of the periods, in ascending order. */
+    List<Long> listPeriodMinutes() {
+        return periodsByStart.entrySet().stream()
+                .map(entry -> Duration.ofMillis(entry.getValue().endMillis() - entry.getKey())
+                        .toMinutes())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     boolean coversTime(long millis) {

@@ -18,6 +18,7 @@ record CsvProfileTable(Path file) implements ProfileTable {
 
     @Override
     public List<String> findColumns(List<String> candidates) {
+        CsvTable.open(file, List.of(TIME_COLUMN)).close(); // Rejects a file that is not a profile table.
         return CsvTable.findColumns(file, candidates);
     }
 

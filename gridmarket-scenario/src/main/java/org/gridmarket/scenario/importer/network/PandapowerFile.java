@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,8 +43,8 @@ final class PandapowerFile {
     PandapowerFile(Path file) {
         this.file = file;
         Limits.checkRange(file + ": size in bytes", file.toFile().length(), 0, MAX_FILE_BYTES);
-        try {
-            tables = unwrapObject(READER.readValue(file.toFile()));
+        try (InputStream input = new FileInputStream(file.toFile())) {
+            tables = unwrapObject(READER.readTree(input));
         } catch (JsonParseException exception) {
             throw new InvalidInputException(
                     file + ", line " + exception.getLocation().getLineNr()

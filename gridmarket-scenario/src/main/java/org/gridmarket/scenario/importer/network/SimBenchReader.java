@@ -180,18 +180,20 @@ final class SimBenchReader {
                                 PowerModel.MEGA * readOptional(row, "pMax"))));
     }
 
-    /** Only a slack supplies the network. A Ward equivalent is a fixed load, and any other type is a fixed infeed. */
+    /** Only a slack supplies the network. A Ward equivalent is a fixed load, and the other types are a fixed infeed. */
     private void addExternalNetwork(CsvTable row) {
         String type = readCalculationType(row);
-        if (type.isEmpty()) {
+        if (type.isEmpty() || SLACK_TYPES.contains(type)) {
             addSource(row);
         } else if (type.endsWith("ward")) {
             addInjection(
                     row,
                     InjectionKind.CONSTANT_LOAD,
                     readWatts(row, "pExtNet") + PowerModel.MEGA * readOptional(row, "pWardShunt", 0));
-        } else {
+        } else if (Set.of("pq", "pvm", "vmp", "pv").contains(type)) {
             addGenerator(row, InjectionKind.OTHER_GENERATION, "pExtNet");
+        } else {
+            throw row.createError("calc_type", "expected vavm, pvm, pq, Ward or xWard");
         }
     }
 

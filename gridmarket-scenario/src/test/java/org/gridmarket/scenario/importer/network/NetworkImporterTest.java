@@ -213,6 +213,15 @@ class NetworkImporterTest {
                 .hasMessageContainingAll("LoadProfile.csv", "2016-03-27", "13:00");
     }
 
+    @Test
+    void rejectsAnEmptyProfileFile() {
+        writeModelWithHourlyProfile(IntStream.empty());
+        TestFiles.writeFile(directory, "LoadProfile.csv", "");
+
+        assertThatThrownBy(() -> NetworkImporter.importNetwork(directory, OPTIONS, notes::add))
+                .hasMessageContaining("LoadProfile.csv: no header row");
+    }
+
     /** Writes a load of 1 kW whose factor is the hour of the day. */
     private void writeModelWithHourlyProfile(IntStream hours) {
         TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\n");
