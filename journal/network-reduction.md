@@ -41,3 +41,33 @@ above 1 − 1 ÷ 1.128.
   that respect every linear limit raised the highest loading to 104.9%, and added to an overload in 17 branch half hours.
 - Solar at its stored power overloaded 39 nodes with base load alone, by up to 2.8 times, on a January date. The default
   is now a quarter of it, which leaves one.
+
+## What the readers ignored
+
+A 100 A switch in front of a 270 A cable gave a limit of 178 kW, not 66. A SimBench model saved as pandapower JSON had no
+vehicles, because each reader had its own rules for what an element means. To find the rest of that kind, both readers
+were compared with the column lists in the source of pandapower and SimBench.
+
+| Ignored or misread | Effect | Now |
+|---|---|---|
+| Switch `in_ka`, fuses in `protection` | Limit too high | Caps the branch, or is a branch between two buses |
+| `ext_grid` bounds | Limit too high | Cap the root in each direction |
+| SimBench `loadingMax` over 100 | Limit too high, in the CSV form only | Capped, by one function for both |
+| Motors, wards, shunts | Base load too low | Constant load |
+| `ExternalNet` that is not a slack | A second supply, and so a loop | Load or infeed |
+| `profile` in pandapower, and profiles stored with a model | Chargers as base load, wind as constant | Read; `PowerModel` classifies for both formats |
+| Storage bounds above `sn_mva` | Device rating too high | The lower applies |
+| Tables absent from a fixed list of unsupported ones | No note | Any table with a bus column is reported |
+
+A rated switch could have been a series branch on an auxiliary bus. That was not built: two parallel transformers would
+become a loop with half their capacity. The rating is a separate field of the branch, so that a 2 kA breaker cannot
+replace a missing cable rating. A rated coupler between two transformers' busbars still makes a loop, which is safe and low.
+
+All but one of SimBench's 6,533 storage units have the bounds `[-sR, 0]`, which would forbid charging. A bound of 0 is
+therefore ignored in SimBench models, and respected in other pandapower models.
+
+Checks: pandapower's own example files of versions 2.0.0 to 3.1.2 all import. MV1.101 with a year of profiles, converted
+to a 79 MB JSON file by a script, imports in 4.3 s with a 512 MB heap, and gives the same `network.csv` and
+`base_load.csv` as its CSV form, byte for byte. pandapower itself was not run, so the fuse layout follows its source and
+not a saved file. Reading only the tables that have a needed column let an empty profile file pass; a run over file
+variants found that.
