@@ -123,6 +123,8 @@ public final class MarketViewCodec {
                 .setPaidToDevices(money.paidToDevices().toString())
                 .setPaidToSupply(money.paidToSupply().toString())
                 .setRent(money.rent().toString())
+                .setReleaseMargin(money.releaseMargin().toString())
+                .setSupplySpread(money.supplySpread().toString())
                 .build();
     }
 
@@ -131,7 +133,14 @@ public final class MarketViewCodec {
                 new BigInteger(money.getCharged()),
                 new BigInteger(money.getPaidToDevices()),
                 new BigInteger(money.getPaidToSupply()),
-                new BigInteger(money.getRent()));
+                new BigInteger(money.getRent()),
+                decodeRentPart(money.getReleaseMargin()),
+                decodeRentPart(money.getSupplySpread()));
+    }
+
+    /** A slot that was settled in history format 1 has no parts. */
+    private static BigInteger decodeRentPart(String amount) {
+        return amount.isEmpty() ? BigInteger.ZERO : new BigInteger(amount);
     }
 
     private static ViewProto.ChangeStatus encodeChangeStatus(ChangeStatus status) {

@@ -34,6 +34,8 @@ public final class SettledSlotEncoder {
         writer.writeStringField(ViewProto.Money.PAID_TO_DEVICES_FIELD_NUMBER, formatAmount(money.paidToDevices()));
         writer.writeStringField(ViewProto.Money.PAID_TO_SUPPLY_FIELD_NUMBER, formatAmount(money.paidToSupply()));
         writer.writeStringField(ViewProto.Money.RENT_FIELD_NUMBER, formatAmount(money.rent()));
+        writer.writeStringField(ViewProto.Money.RELEASE_MARGIN_FIELD_NUMBER, formatAmount(money.releaseMargin()));
+        writer.writeStringField(ViewProto.Money.SUPPLY_SPREAD_FIELD_NUMBER, formatAmount(money.supplySpread()));
         writer.endNested(moneyOffset);
     }
 

@@ -43,7 +43,7 @@ class MessageCodecTest {
     private static final NetworkNode FEEDER = new NetworkNode("f", "g", NodeKind.FEEDER, 1, 2);
     private static final Device DEVICE = new Device("d", "h", "f", DeviceKind.BATTERY, 3, 4);
     private static final SlotPrice PRICE = new SlotPrice(1_800_000, -5, 6, 7);
-    private static final Money MONEY = new Money(8, 9, -10, 11);
+    private static final Money MONEY = new Money(8, 9, -10, 11, -12, 13);
 
     @Test
     void numbersEveryEnumAsTheCoreOrdersIt() {

@@ -40,8 +40,13 @@ public final class MoneyAudit {
         Money reported = Money.ZERO;
 
         Money toMoney() {
-            return openingBalance.plus(
-                    new Money(charged.getValue(), paidToDevices.getValue(), paidToSupply.getValue(), rent.getValue()));
+            return openingBalance.plus(new Money(
+                    charged.getValue(),
+                    paidToDevices.getValue(),
+                    paidToSupply.getValue(),
+                    rent.getValue(),
+                    BigInteger.ZERO,
+                    BigInteger.ZERO));
         }
     }
 

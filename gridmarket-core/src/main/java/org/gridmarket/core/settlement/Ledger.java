@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
@@ -23,7 +22,7 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * A feeder's accounts by slot: its devices' charges and payments, the supplier, and the rent of each market from the
- * root to the feeder. A slot's row is final when the slot closes, and is then kept packed for the retention period.
+ * root to the feeder. Two more accounts itemize the feeder's own rent. A slot's row is final when the slot closes, and is then kept packed for the retention period.
  *
  * <p>An account is a long that wraps. Its <i>carry</i> counts the wraps, so the balance is {@code carry * 2^64 + account}.
  */
@@ -35,7 +34,10 @@ public final class Ledger {
 
     private final Horizon horizon;
     private final List<String> pathIds;
+    private final int feederDepth;
     private final int accountCount;
+    private final int releaseMarginAccount;
+    private final int supplySpreadAccount;
     private final Table openSlots;
 
     /** By epoch day, an encoded array that holds each closed slot's start second followed by its accounts. */
@@ -51,7 +53,10 @@ public final class Ledger {
     public Ledger(Horizon horizon, List<String> pathIds) {
         this.horizon = horizon;
         this.pathIds = pathIds;
-        accountCount = RENT_BY_DEPTH + pathIds.size();
+        feederDepth = pathIds.size() - 1;
+        releaseMarginAccount = RENT_BY_DEPTH + pathIds.size();
+        supplySpreadAccount = releaseMarginAccount + 1;
+        accountCount = supplySpreadAccount + 1;
         openSlots = new Table(horizon.getSlotCount(), accountCount * 2);
         totals = new long[accountCount];
         totalCarries = new long[accountCount];
@@ -68,6 +73,16 @@ public final class Ledger {
 
     public void postRent(int slot, int depth, long amount) {
         post(slot, RENT_BY_DEPTH + depth, amount);
+    }
+
+    public void postReleaseMargin(int slot, long amount) {
+        postRent(slot, feederDepth, amount);
+        post(slot, releaseMarginAccount, amount);
+    }
+
+    public void postSupplySpread(int slot, long amount) {
+        postRent(slot, feederDepth, amount);
+        post(slot, supplySpreadAccount, amount);
     }
 
     private void post(int slot, int account, long amount) {
@@ -88,7 +103,7 @@ public final class Ledger {
 
     /** Returns the slot's rent accounts by depth, without their carries. The difference across one trade is exact. */
     public long[] copyRents(int slot) {
-        return Arrays.copyOfRange(copyAccounts(slot), RENT_BY_DEPTH, accountCount);
+        return Arrays.copyOfRange(copyAccounts(slot), RENT_BY_DEPTH, releaseMarginAccount);
     }
 
     private long[] copyAccounts(int slot) {
@@ -102,7 +117,7 @@ public final class Ledger {
         for (int account = 0; account < RENT_BY_DEPTH; account++) {
             reportSum(link, account, account + 1);
         }
-        reportSum(link, RENT_BY_DEPTH, accountCount);
+        reportSum(link, RENT_BY_DEPTH, releaseMarginAccount);
     }
 
     private void reportSum(Link link, int firstAccount, int endAccount) {
@@ -119,18 +134,24 @@ public final class Ledger {
     /** Returns the totals in the summary that a feeder or any ancestor sends on {@code link}. */
     public static Money readReportedTotals(Link link) {
         return toMoney(
-                account -> BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account))
-                        .shiftLeft(Integer.SIZE)
-                        .add(BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account + 1))),
+                account -> account > RENT_BY_DEPTH
+                        ? BigInteger.ZERO
+                        : BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account))
+                                .shiftLeft(Integer.SIZE)
+                                .add(BigInteger.valueOf(
+                                        link.getOutgoingHeader(Summary.Header.MONEY + 2 * account + 1))),
                 RENT_BY_DEPTH);
     }
 
+    /** The release margin and the supply spread follow {@code rentAccount}. */
     private static Money toMoney(IntFunction<BigInteger> balances, int rentAccount) {
         return new Money(
                 balances.apply(CHARGED),
                 balances.apply(PAID_TO_DEVICES),
                 balances.apply(PAID_TO_SUPPLY),
-                balances.apply(rentAccount));
+                balances.apply(rentAccount),
+                balances.apply(rentAccount + 1),
+                balances.apply(rentAccount + 2));
     }
 
     /** Closes slot 0 and passes its final rows to {@code onSettled}. */
@@ -143,14 +164,18 @@ public final class Ledger {
             LongArrayList values = packed == null ? new LongArrayList() : LongArrayList.wrap(unpack(packed));
             values.add(horizon.getStartSecond(0));
             values.addElements(values.size(), accounts);
-            Codec writer = Codec.createWriter();
-            writer.transfer(values.toLongArray());
-            closedSlotsByDay.put(day, writer.drainToArray());
+            closedSlotsByDay.put(day, pack(values));
         }
         long firstDay = day - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
         closedSlotsByDay.headMap(firstDay).clear();
         carriesBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
         openSlots.shiftRows(1);
+    }
+
+    private static byte[] pack(LongArrayList values) {
+        Codec writer = Codec.createWriter();
+        writer.transfer(values.toLongArray());
+        return writer.drainToArray();
     }
 
     private static long[] unpack(byte[] packed) {
@@ -183,18 +208,14 @@ public final class Ledger {
         long[] carries = carriesBySlot.getOrDefault(startMillis / 1000, new long[accountCount]);
         IntFunction<BigInteger> balances = account ->
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
-        IntPredicate hasBalance = account -> accounts[account] != 0 || carries[account] != 0;
-        for (int depth = 0; depth < pathIds.size(); depth++) {
+        for (int depth = 0; depth <= feederDepth; depth++) {
             int rentAccount = RENT_BY_DEPTH + depth;
-            boolean isFeeder = depth == pathIds.size() - 1;
-            if (hasBalance.test(rentAccount)
-                    || (isFeeder
-                            && (hasBalance.test(CHARGED)
-                                    || hasBalance.test(PAID_TO_DEVICES)
-                                    || hasBalance.test(PAID_TO_SUPPLY)))) {
-                Money money = isFeeder
-                        ? toMoney(balances, rentAccount)
-                        : new Money(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, balances.apply(rentAccount));
+            Money money = toMoney(
+                    depth == feederDepth
+                            ? balances
+                            : account -> account == rentAccount ? balances.apply(account) : BigInteger.ZERO,
+                    rentAccount);
+            if (!money.equals(Money.ZERO)) {
                 consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
             }
         }
@@ -209,10 +230,30 @@ public final class Ledger {
     }
 
     public void transfer(Codec codec) {
-        openSlots.transfer(codec);
+        openSlots.transfer(codec, releaseMarginAccount * 2);
         codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);
         codec.transferMap(carriesBySlot, new long[0], codec::transfer);
         totals = codec.transfer(totals);
         totalCarries = codec.transfer(totalCarries);
+        if (codec.getVersion() == 1) {
+            appendRentParts();
+        }
+    }
+
+    /** Format version 1 did not itemize the rent, so its rows get zero for both parts. */
+    private void appendRentParts() {
+        totals = Arrays.copyOf(totals, accountCount);
+        totalCarries = Arrays.copyOf(totalCarries, accountCount);
+        carriesBySlot.replaceAll((second, carries) -> Arrays.copyOf(carries, accountCount));
+        closedSlotsByDay.replaceAll((day, packed) -> {
+            LongArrayList values = new LongArrayList();
+            for (long value : unpack(packed)) {
+                values.add(value);
+                if (values.size() % (accountCount + 1) == releaseMarginAccount + 1) {
+                    values.size(values.size() + accountCount - releaseMarginAccount);
+                }
+            }
+            return pack(values);
+        });
     }
 }

@@ -119,6 +119,21 @@ public final class Table {
         return sum;
     }
 
+    /** Transfers a table that had only the first {@code version1ColumnCount} columns in format version 1. */
+    public void transfer(Codec codec, int version1ColumnCount) {
+        if (codec.getVersion() > 1) {
+            transfer(codec);
+            return;
+        }
+        Table stored = new Table(0, version1ColumnCount);
+        stored.transfer(codec);
+        rowCount = stored.rowCount;
+        cells = new int[rowCount * columnCount];
+        for (int row = 0; row < rowCount; row++) {
+            stored.copyRowTo(row, cells, row * columnCount);
+        }
+    }
+
     public void transfer(Codec codec) {
         rowCount = codec.transfer(rowCount);
         if (codec.isReading()) {

@@ -4,14 +4,23 @@ import java.math.BigDecimal;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.settlement.Money;
 
-/** Account totals in pounds. */
+/** Account totals in pounds. The last three are the parts of {@code congestionRentGbp}. */
 record MoneyJson(
-        BigDecimal chargedGbp, BigDecimal paidToDevicesGbp, BigDecimal paidToSupplyGbp, BigDecimal congestionRentGbp) {
+        BigDecimal chargedGbp,
+        BigDecimal paidToDevicesGbp,
+        BigDecimal paidToSupplyGbp,
+        BigDecimal congestionRentGbp,
+        BigDecimal networkRentGbp,
+        BigDecimal releaseMarginGbp,
+        BigDecimal supplySpreadGbp) {
     static MoneyJson of(Money money) {
         return new MoneyJson(
                 Units.toPounds(money.charged()),
                 Units.toPounds(money.paidToDevices()),
                 Units.toPounds(money.paidToSupply()),
-                Units.toPounds(money.rent()));
+                Units.toPounds(money.rent()),
+                Units.toPounds(money.computeNetworkRent()),
+                Units.toPounds(money.releaseMargin()),
+                Units.toPounds(money.supplySpread()));
     }
 }

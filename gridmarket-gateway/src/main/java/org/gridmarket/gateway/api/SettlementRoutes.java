@@ -23,7 +23,8 @@ final class SettlementRoutes {
     private static final int MAX_WINDOW_ROWS = 20_000;
     private static final Duration MAX_PERIOD = Duration.ofDays(400);
     private static final String CSV_HEADER =
-            "slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp\n";
+            "slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp,"
+                    + "network_rent_gbp,release_margin_gbp,supply_spread_gbp\n";
 
     private SettlementRoutes() {}
 
@@ -81,7 +82,10 @@ final class SettlementRoutes {
                     money.chargedGbp(),
                     money.paidToDevicesGbp(),
                     money.paidToSupplyGbp(),
-                    money.congestionRentGbp());
+                    money.congestionRentGbp(),
+                    money.networkRentGbp(),
+                    money.releaseMarginGbp(),
+                    money.supplySpreadGbp());
         }
     }
 

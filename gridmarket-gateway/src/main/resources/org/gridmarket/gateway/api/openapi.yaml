@@ -758,12 +758,15 @@ components:
         curveKw: {type: array, items: {type: number}}
     Money:
       type: object
-      required: [chargedGbp, paidToDevicesGbp, paidToSupplyGbp, congestionRentGbp]
+      required: [chargedGbp, paidToDevicesGbp, paidToSupplyGbp, congestionRentGbp, networkRentGbp, releaseMarginGbp, supplySpreadGbp]
       properties:
         chargedGbp: {type: number}
         paidToDevicesGbp: {type: number}
         paidToSupplyGbp: {type: number}
-        congestionRentGbp: {type: number}
+        congestionRentGbp: {type: number, description: All that the markets keep. It is the sum of the next three.}
+        networkRentGbp: {type: number, description: Earned by network limits.}
+        releaseMarginGbp: {type: number, description: The value of released and curtailed energy above its refunds.}
+        supplySpreadGbp: {type: number, description: Paid for energy above its merit-order cost.}
     Settlement:
       type: object
       required: [rows]

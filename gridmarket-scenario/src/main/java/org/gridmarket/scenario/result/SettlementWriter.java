@@ -15,8 +15,16 @@ import org.gridmarket.scenario.csv.CsvOutput;
 /** Writes settlement.csv. */
 public final class SettlementWriter {
     public static final String FILE_NAME = "settlement.csv";
-    private static final List<String> COLUMNS = List.of(
-            "slot_start", "node_id", "charged_gbp", "paid_to_devices_gbp", "paid_to_supply_gbp", "congestion_rent_gbp");
+    public static final List<String> COLUMNS = List.of(
+            "slot_start",
+            "node_id",
+            "charged_gbp",
+            "paid_to_devices_gbp",
+            "paid_to_supply_gbp",
+            "congestion_rent_gbp",
+            "network_rent_gbp",
+            "release_margin_gbp",
+            "supply_spread_gbp");
 
     private SettlementWriter() {}
 
@@ -40,8 +48,14 @@ public final class SettlementWriter {
     private static void writeRow(CsvOutput output, long slotStartMillis, String nodeId, Money money) {
         if (!money.equals(Money.ZERO)) {
             output.addTime(slotStartMillis).addText(nodeId);
-            for (BigInteger amount :
-                    List.of(money.charged(), money.paidToDevices(), money.paidToSupply(), money.rent())) {
+            for (BigInteger amount : List.of(
+                    money.charged(),
+                    money.paidToDevices(),
+                    money.paidToSupply(),
+                    money.rent(),
+                    money.computeNetworkRent(),
+                    money.releaseMargin(),
+                    money.supplySpread())) {
                 output.addEncoded(Units.toPounds(amount).toPlainString().getBytes(StandardCharsets.US_ASCII));
             }
             output.endRow();

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the result files of a fleet's partitions into the files that a single fleet would have written. */
 public final class ResultMerger {
-    private static final List<String> SETTLEMENT_COLUMNS = List.of(
-            "slot_start", "node_id", "charged_gbp", "paid_to_devices_gbp", "paid_to_supply_gbp", "congestion_rent_gbp");
-
     /** The fixed-width time and the device id, by which fills.csv is sorted. An id holds no line break. */
     private static final Pattern SORT_KEY = Pattern.compile("[-0-9T:.Z]{24},(?:(?:\"[^\"]*+\")++|[^,]++)");
 
@@ -47,7 +44,7 @@ public final class ResultMerger {
             for (Path directory : inputDirectories) {
                 CsvTable.read(
                         directory.resolve(SettlementWriter.FILE_NAME),
-                        SETTLEMENT_COLUMNS,
+                        SettlementWriter.COLUMNS,
                         ProblemHandler.THROWING,
                         row -> settlement.add(parseSettlementRow(row)));
                 readers.add(new FillsReader(directory.resolve(FillsWriter.FILE_NAME)));
@@ -60,14 +57,16 @@ public final class ResultMerger {
     }
 
     private static SettlementRow parseSettlementRow(CsvTable row) {
-        BigInteger[] amounts = SETTLEMENT_COLUMNS.stream()
-                .skip(2)
-                .map(column -> parseAmount(row, column))
-                .toArray(BigInteger[]::new);
         return new SettlementRow(
                 row.getTime("slot_start"),
                 row.getId("node_id"),
-                new Money(amounts[0], amounts[1], amounts[2], amounts[3]));
+                new Money(
+                        parseAmount(row, "charged_gbp"),
+                        parseAmount(row, "paid_to_devices_gbp"),
+                        parseAmount(row, "paid_to_supply_gbp"),
+                        parseAmount(row, "congestion_rent_gbp"),
+                        parseAmount(row, "release_margin_gbp"),
+                        parseAmount(row, "supply_spread_gbp")));
     }
 
     private static BigInteger parseAmount(CsvTable row, String column) {

@@ -33,7 +33,11 @@ final class MoneySection {
                 "Prices",
                 "Mean prices and volumes by slot of delivery, net of releases. Buyers pay the energy price plus congestion rent.");
         html.addCharts(List.of(buildPriceChart(), buildVolumeChart()));
-        html.addHeading("Money", "Charges equal the payments to devices and to supply, plus congestion rent.");
+        html.addHeading(
+                "Money",
+                "Charges equal the payments to devices and to supply, plus what the markets keep. Congestion rent is"
+                        + " earned by network limits. The release margin is the value of cancelled energy above its refund. The"
+                        + " supply spread is paid by trades that exceed their feeder's part of a supply tranche.");
         writeAccounts(html);
         writeRentEarners(html);
         writeCurtailment(html);
@@ -52,7 +56,9 @@ final class MoneySection {
         chart.addSeries(
                 "Rent per MWh traded",
                 "base",
-                slot -> (double) totals.rent.get(slot) / (totals.boughtWh.get(slot) + totals.soldWh.get(slot)) / 100);
+                slot -> (double) totals.networkRent.get(slot)
+                        / (totals.boughtWh.get(slot) + totals.soldWh.get(slot))
+                        / 100);
         return chart;
     }
 
@@ -70,7 +76,9 @@ final class MoneySection {
                         buildAccountRow("Charged to buyers", sums -> sums.charged),
                         buildAccountRow("Paid to devices", sums -> sums.paidToDevices),
                         buildAccountRow("Paid to supply", sums -> sums.paidToSupply),
-                        buildAccountRow("Congestion rent", sums -> sums.rent),
+                        buildAccountRow("Congestion rent", sums -> sums.networkRent),
+                        buildAccountRow("Release margin", sums -> sums.releaseMargin),
+                        buildAccountRow("Supply spread", sums -> sums.supplySpread),
                         buildRow(
                                 "Rent as a share of charges",
                                 run -> formatPercent(run.summary().money().rentPercentOfCharges())),

@@ -19,7 +19,9 @@ public final class EventTotals {
     public final SlotSeries charged;
     public final SlotSeries paidToDevices;
     public final SlotSeries paidToSupply;
-    public final SlotSeries rent;
+    public final SlotSeries networkRent;
+    public final SlotSeries releaseMargin;
+    public final SlotSeries supplySpread;
 
     final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
     private long eventCount;
@@ -37,7 +39,9 @@ public final class EventTotals {
         charged = new SlotSeries(grid);
         paidToDevices = new SlotSeries(grid);
         paidToSupply = new SlotSeries(grid);
-        rent = new SlotSeries(grid);
+        networkRent = new SlotSeries(grid);
+        releaseMargin = new SlotSeries(grid);
+        supplySpread = new SlotSeries(grid);
     }
 
     public long getEventCount() {
@@ -93,7 +97,9 @@ public final class EventTotals {
         charged.add(row.slotStartMillis(), row.money().charged().longValueExact());
         paidToDevices.add(row.slotStartMillis(), row.money().paidToDevices().longValueExact());
         paidToSupply.add(row.slotStartMillis(), row.money().paidToSupply().longValueExact());
-        rent.add(row.slotStartMillis(), row.money().rent().longValueExact());
+        networkRent.add(row.slotStartMillis(), row.money().computeNetworkRent().longValueExact());
+        releaseMargin.add(row.slotStartMillis(), row.money().releaseMargin().longValueExact());
+        supplySpread.add(row.slotStartMillis(), row.money().supplySpread().longValueExact());
     }
 
     void addAll(EventTotals other) {
@@ -103,7 +109,9 @@ public final class EventTotals {
         charged.addAll(other.charged);
         paidToDevices.addAll(other.paidToDevices);
         paidToSupply.addAll(other.paidToSupply);
-        rent.addAll(other.rent);
+        networkRent.addAll(other.networkRent);
+        releaseMargin.addAll(other.releaseMargin);
+        supplySpread.addAll(other.supplySpread);
         other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));
         eventCount += other.eventCount;
         commandCount += other.commandCount;

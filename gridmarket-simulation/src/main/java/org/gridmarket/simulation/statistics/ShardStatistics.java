@@ -89,7 +89,7 @@ public final class ShardStatistics {
 
     public void addSettlement(SettlementRow row) {
         totals.add(row);
-        rentByNodeId.merge(row.nodeId(), row.money().rent().longValueExact(), Math::addExact);
+        rentByNodeId.merge(row.nodeId(), row.money().computeNetworkRent().longValueExact(), Math::addExact);
     }
 
     /** Counts and discards the orders of the days that ended by {@code timeMillis}. */

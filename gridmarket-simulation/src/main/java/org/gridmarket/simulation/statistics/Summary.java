@@ -57,13 +57,24 @@ public record Summary(
     /** The input rows that no market decided. */
     public record SkippedRows(long rowCount, List<String> examples) {}
 
+    /**
+     * The totals of settlement.csv.
+     *
+     * @param congestionRentGbp the sum of the three amounts that follow it
+     * @param rentPercentOfCharges counts the network rent only
+     */
     public record Accounts(
             BigDecimal chargedGbp,
             BigDecimal paidToDevicesGbp,
             BigDecimal paidToSupplyGbp,
             BigDecimal congestionRentGbp,
+            BigDecimal networkRentGbp,
+            BigDecimal releaseMarginGbp,
+            BigDecimal supplySpreadGbp,
             @Nullable BigDecimal supplyCostPerMwh,
-            @Nullable BigDecimal rentPercentOfCharges) {}
+            @Nullable BigDecimal rentPercentOfCharges,
+            @Nullable BigDecimal releaseMarginPercentOfCharges,
+            @Nullable BigDecimal supplySpreadPercentOfCharges) {}
 
     public record Commands(
             long commandCount,

@@ -113,14 +113,21 @@ final class SummaryBuilder {
     private static Summary.Accounts buildAccounts(EventTotals totals, int slotCount) {
         long charged = totals.charged.computeSum();
         long paidToSupply = totals.paidToSupply.computeSum();
-        long rent = totals.rent.computeSum();
+        long networkRent = totals.networkRent.computeSum();
+        long releaseMargin = totals.releaseMargin.computeSum();
+        long supplySpread = totals.supplySpread.computeSum();
         return new Summary.Accounts(
                 Units.toPounds(charged),
                 Units.toPounds(totals.paidToDevices.computeSum()),
                 Units.toPounds(paidToSupply),
-                Units.toPounds(rent),
+                Units.toPounds(networkRent + releaseMargin + supplySpread),
+                Units.toPounds(networkRent),
+                Units.toPounds(releaseMargin),
+                Units.toPounds(supplySpread),
                 computeSupplyCost(totals, slotCount),
-                Ratios.toPercent(rent, charged));
+                Ratios.toPercent(networkRent, charged),
+                Ratios.toPercent(releaseMargin, charged),
+                Ratios.toPercent(supplySpread, charged));
     }
 
     /**

@@ -66,6 +66,8 @@ public final class SummaryFormat {
         summary.sellLevels().forEach((name, level) -> addLevelLines(lines, "Sellers, " + name, "received ", level));
         addLine(lines, "Supply cost", formatPrice(money.supplyCostPerMwh()));
         addLine(lines, "Congestion rent", formatPercent(money.rentPercentOfCharges()) + " of charges");
+        addLine(lines, "Release margin", formatPercent(money.releaseMarginPercentOfCharges()) + " of charges");
+        addLine(lines, "Supply spread", formatPercent(money.supplySpreadPercentOfCharges()) + " of charges");
         addLine(
                 lines,
                 "Filled at the command",
