@@ -33,7 +33,8 @@ public final class ClientException extends RuntimeException {
     }
 
     ClientException(Kind kind, String message, int retryAfterMillis) {
-        super(message);
+        // An overload creates one for each command, and the stack of a client thread tells the caller nothing.
+        super(message, null, /* enableSuppression= */ true, /* writableStackTrace= */ kind != Kind.OVERLOADED);
         this.kind = kind;
         this.retryAfterMillis = retryAfterMillis;
     }
@@ -49,6 +50,21 @@ public final class ClientException extends RuntimeException {
             default -> isUnavailable(status) ? Kind.UNAVAILABLE : Kind.INTERNAL;
         };
         return new ClientException(kind, describe(status));
+    }
+
+    /** Returns the status with which a gateway passes this failure on. */
+    public Status toStatus() {
+        Status status = switch (kind) {
+            case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+            case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
+            case NOT_FOUND -> Status.NOT_FOUND;
+            case SUPERSEDED -> Status.FAILED_PRECONDITION;
+            case EXPIRED -> Status.OUT_OF_RANGE;
+            case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+            case UNAVAILABLE -> Status.UNAVAILABLE;
+            case INTERNAL -> Status.INTERNAL;
+        };
+        return status.withDescription(getMessage());
     }
 
     static ClientException createClosed() {

@@ -1,9 +1,13 @@
 package org.gridmarket.client;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gridmarket.core.InvalidInputException;
 
 /**
  * The events that a subscription delivers.
@@ -18,6 +22,10 @@ public record EventSelection(
     public static final EventSelection FROM_START = new EventSelection(Map.of(), true, List.of());
     public static final EventSelection FROM_NOW = new EventSelection(Map.of(), false, List.of());
 
+    private static final String START_CURSOR = "start";
+    private static final String NOW_CURSOR = "now";
+    private static final Pattern CURSOR_PART = Pattern.compile("(\\d{1,9})\\.([0-9a-z]{1,12})");
+
     public EventSelection {
         positionsByShardId = Map.copyOf(positionsByShardId);
         feederIds = List.copyOf(feederIds);
@@ -31,6 +39,31 @@ public record EventSelection(
     /** Resumes from {@link EventSubscription#getPositions}. */
     public static EventSelection fromPositions(Map<Integer, Long> positionsByShardId) {
         return new EventSelection(positionsByShardId, true, List.of());
+    }
+
+    /** Resumes from "start", "now" or the result of {@link EventSubscription#getCursor}. */
+    public static EventSelection fromCursor(String cursor) {
+        List<String> parts = List.of(cursor.split("-", -1));
+        boolean isValid = parts.get(0).equals(START_CURSOR) || parts.get(0).equals(NOW_CURSOR);
+        Map<Integer, Long> positions = new HashMap<>();
+        for (int index = 1; isValid && index < parts.size(); index++) {
+            Matcher part = CURSOR_PART.matcher(parts.get(index));
+            isValid = part.matches()
+                    && positions.put(Integer.valueOf(part.group(1)), Long.valueOf(part.group(2), Character.MAX_RADIX))
+                            == null;
+        }
+        if (!isValid) {
+            throw new InvalidInputException(
+                    "cursor '" + cursor + "' is not 'start', 'now' or a cursor that the cluster returned");
+        }
+        return new EventSelection(positions, parts.get(0).equals(START_CURSOR), List.of());
+    }
+
+    static String formatCursor(Map<Integer, Long> positionsByShardId, boolean fromStart) {
+        StringBuilder cursor = new StringBuilder(fromStart ? START_CURSOR : NOW_CURSOR);
+        positionsByShardId.forEach((shardId, position) ->
+                cursor.append('-').append(shardId).append('.').append(Long.toString(position, Character.MAX_RADIX)));
+        return cursor.toString();
     }
 
     public EventSelection withFeeders(Collection<String> newFeederIds) {

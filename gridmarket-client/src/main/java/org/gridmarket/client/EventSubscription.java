@@ -16,6 +16,7 @@ import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.SubscribeEvents;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers each selected event exactly once, decisions included, in the order of its shard's history. When a feeder
@@ -26,7 +27,8 @@ public final class EventSubscription extends Subscription {
 
     private final boolean fromStart;
     private final IntPredicate wholeShards;
-    private final EventListener listener;
+    private final @Nullable EventListener listener;
+    private final EventBatchListener batchListener;
     private final Map<Integer, Long> positionsByShardId;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final Set<Integer> knownShardIds = ConcurrentHashMap.newKeySet();
@@ -37,12 +39,15 @@ public final class EventSubscription extends Subscription {
     /** The last move that each shard has reached as a destination. The shard pauses until the source has caught up. */
     private final Map<Integer, MarketMove> arrivalsByShardId = new ConcurrentHashMap<>();
 
+    private volatile Set<Integer> initialShardIds = Set.of();
+
     @SuppressWarnings("FutureReturnValueIgnored") // The waiters receive the failure.
-    EventSubscription(EventSelection selection, EventListener listener) {
+    EventSubscription(EventSelection selection, @Nullable EventListener listener, EventBatchListener batchListener) {
         super(selection.feederIds());
         this.fromStart = selection.fromStart();
         this.wholeShards = selection.wholeShards();
         this.listener = listener;
+        this.batchListener = batchListener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
     }
@@ -50,6 +55,19 @@ public final class EventSubscription extends Subscription {
     /** Returns, by shard, the position before which the listener has received every selected event. */
     public Map<Integer, Long> getPositions() {
         return Map.copyOf(positionsByShardId);
+    }
+
+    /** Returns {@link #getPositions} as text, for {@link EventSelection#fromCursor}, the gateway stream or HTTP. */
+    public String getCursor() {
+        return formatCursor(getPositions());
+    }
+
+    /** Returns the cursor of positions that this subscription has started from or delivered. */
+    public String formatCursor(Map<Integer, Long> positions) {
+        // Once every shard has a position, any other shard is new, and is read from its start.
+        return EventSelection.formatCursor(
+                positions,
+                fromStart || (!initialShardIds.isEmpty() && positions.keySet().containsAll(initialShardIds)));
     }
 
     /** Completes once {@link #getPositions} has reached all of {@code positions}. Fails if the subscription ends first. */
@@ -64,7 +82,9 @@ public final class EventSubscription extends Subscription {
     Set<Integer> assignShards(RoutingTable table) {
         Set<Integer> newShardIds = new HashSet<>(table.shards().keySet());
         newShardIds.removeAll(knownShardIds);
-        if (!knownShardIds.isEmpty()) {
+        if (knownShardIds.isEmpty()) {
+            initialShardIds = Set.copyOf(newShardIds);
+        } else {
             // A shard that is newer than the subscription has no earlier events.
             newShardIds.forEach(shardId -> positionsByShardId.putIfAbsent(shardId, 0L));
         }
@@ -138,23 +158,33 @@ public final class EventSubscription extends Subscription {
         if (getCompletion().isDone()) {
             return;
         }
+        List<DecodedEvent> selected = wholeShards.test(shardId)
+                ? events
+                : events.stream()
+                        .filter(event -> getMarketIds().contains(event.getFeederId()))
+                        .toList();
+        if (listener == null || deliverEach(listener, shardId, selected)) {
+            batchListener.onEvents(shardId, selected, watermark);
+            positionsByShardId.merge(shardId, watermark, Math::max);
+            releaseWaiters();
+        }
+    }
+
+    /** Returns false, with the position at the first undelivered event, if the subscription ends on the way. */
+    private boolean deliverEach(EventListener receiver, int shardId, List<DecodedEvent> events) {
         for (DecodedEvent event : events) {
-            if (getCompletion().isDone()) {
-                positionsByShardId.put(shardId, event.getPosition());
-                return;
-            }
             try {
-                if (wholeShards.test(shardId) || getMarketIds().contains(event.getFeederId())) {
-                    listener.onEvent(shardId, event);
+                if (!getCompletion().isDone()) {
+                    receiver.onEvent(shardId, event);
+                    continue;
                 }
             } catch (RuntimeException exception) {
-                positionsByShardId.put(shardId, event.getPosition());
                 fail(exception);
-                return;
             }
+            positionsByShardId.put(shardId, event.getPosition());
+            return false;
         }
-        positionsByShardId.merge(shardId, watermark, Math::max);
-        releaseWaiters();
+        return true;
     }
 
     private void releaseWaiters() {

@@ -106,7 +106,14 @@ public final class GridClient implements AutoCloseable {
     }
 
     public EventSubscription subscribeEvents(EventSelection selection, EventListener listener) {
-        EventSubscription subscription = new EventSubscription(selection, listener);
+        EventSubscription subscription = new EventSubscription(selection, listener, (shardId, events, watermark) -> {});
+        sessions.subscribe(token, subscription);
+        return subscription;
+    }
+
+    /** As {@link #subscribeEvents}, with whole batches. {@code listener} must not throw. */
+    public EventSubscription subscribeEventBatches(EventSelection selection, EventBatchListener listener) {
+        EventSubscription subscription = new EventSubscription(selection, null, listener);
         sessions.subscribe(token, subscription);
         return subscription;
     }

@@ -176,7 +176,7 @@ final class ShardStream {
         if (item.hasResult()) {
             EventBatch batch = item.getResult().getDecisions();
             List<DecodedEvent> decisions = DecodedEvent.decodeBatch(batch);
-            completeBatch(source, item.getResult(), BatchResults.decode(item.getResult(), decisions));
+            completeBatch(source, item.getResult(), CommandOutcomes.decode(item.getResult(), decisions));
             if (batch.hasWatermark() && receiver instanceof EventSubscription events) {
                 events.deliver(shardId, decisions, batch.getWatermark());
             }
@@ -242,7 +242,7 @@ final class ShardStream {
         }
         return result instanceof CommandResult.Gap
                 ? held.containsFeeder(command.feederId())
-                : BatchResults.MOVING.equals(result);
+                : CommandOutcomes.MOVING.equals(result);
     }
 
     private synchronized void handleOverload(TradeCall source, Overloaded overloaded) {

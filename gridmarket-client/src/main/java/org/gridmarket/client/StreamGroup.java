@@ -106,7 +106,7 @@ final class StreamGroup {
             if (command.deadlineNanos() - nowNanos > 0) {
                 getStream(table.getShardId(command.feederId())).enqueue(command);
             } else {
-                routing.getConnections().runCallback(() -> command.callback().accept(BatchResults.MOVING));
+                routing.getConnections().runCallback(() -> command.callback().accept(CommandOutcomes.MOVING));
             }
         }
         commandTable = table;

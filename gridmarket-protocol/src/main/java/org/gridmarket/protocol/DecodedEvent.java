@@ -17,7 +17,9 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIEL
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.Command;
@@ -32,69 +34,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A device event read from its encoding. Unlike the market's own instance it never changes, so a receiver may keep it. */
 public final class DecodedEvent implements DeviceEvent {
-    private static final long[] NO_CHANGES = {};
-
+    private final byte[] encoding;
     private final long position;
-    private final EventType type;
-    private final OrderStatus status;
-    private final @Nullable Command command;
-    private final long[] changes;
-    private String deviceId = "";
-    private String feederId = "";
-    private String orderId = "";
-    private long sequence;
-    private long timeMillis;
-    private @Nullable RefusalReason refusalReason;
-    private long filledWh;
-    private long queuedWh;
-    private long pendingReleaseWh;
-    private long quoteVersion;
-    private int quoteAgeMillis;
+    private volatile @Nullable Fields fields;
 
-    DecodedEvent(WireReader reader, long position) {
-        long typeNumber = 0;
-        long statusNumber = 0;
-        WireReader packedCommand = null;
-        WireReader packedChanges = null;
-        while (reader.hasRemaining()) {
-            switch (reader.readFieldNumber()) {
-                case DEVICE_ID_FIELD_NUMBER -> deviceId = reader.readStringField();
-                case FEEDER_ID_FIELD_NUMBER -> feederId = reader.readStringField();
-                case ORDER_ID_FIELD_NUMBER -> orderId = reader.readStringField();
-                case SEQUENCE_FIELD_NUMBER -> sequence = reader.readVarintField();
-                case TIME_MILLIS_FIELD_NUMBER -> timeMillis = reader.readVarintField();
-                case TYPE_FIELD_NUMBER -> typeNumber = reader.readVarintField();
-                case STATUS_FIELD_NUMBER -> statusNumber = reader.readVarintField();
-                case REFUSAL_REASON_FIELD_NUMBER ->
-                    refusalReason = EnumCodec.REFUSAL_REASON.decode(reader.readVarintField());
-                case FILLED_WH_FIELD_NUMBER -> filledWh = reader.readVarintField();
-                case QUEUED_WH_FIELD_NUMBER -> queuedWh = reader.readVarintField();
-                case PENDING_RELEASE_WH_FIELD_NUMBER -> pendingReleaseWh = reader.readVarintField();
-                case QUOTE_VERSION_FIELD_NUMBER -> quoteVersion = reader.readVarintField();
-                case QUOTE_AGE_MILLIS_FIELD_NUMBER -> quoteAgeMillis = (int) reader.readVarintField();
-                case COMMAND_FIELD_NUMBER -> packedCommand = reader.readNestedField();
-                case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
-                default -> reader.skipField();
-            }
-        }
+    private DecodedEvent(byte[] encoding, long position) {
+        this.encoding = encoding;
         this.position = position;
-        type = EnumCodec.EVENT_TYPE.decode(typeNumber);
-        status = EnumCodec.ORDER_STATUS.decode(statusNumber);
-        long originMillis = TimeSpans.computeOrigin(timeMillis);
-        command = packedCommand == null ? null : PackedCommand.read(packedCommand, deviceId, orderId, originMillis);
-        changes = packedChanges == null ? NO_CHANGES : PackedChanges.read(packedChanges, originMillis);
     }
 
     /** Decodes a {@code DeviceEvent} message whose history position is unknown. */
     public static DecodedEvent decode(byte[] bytes, int offset, int length) {
-        return new DecodedEvent(new WireReader(bytes, offset, length), NO_POSITION);
+        return new DecodedEvent(Arrays.copyOfRange(bytes, offset, offset + length), NO_POSITION).checkEncoding();
     }
 
     public static DecodedEvent decode(ByteString bytes) {
-        return decode(bytes.toByteArray(), 0, bytes.size());
+        return new DecodedEvent(bytes.toByteArray(), NO_POSITION).checkEncoding();
     }
 
-    /** Decodes the events of {@code batch} with their positions. */
+    /** Returns the events of {@code batch} with their positions. Each is parsed on first use, which a gateway never makes. */
     public static List<DecodedEvent> decodeBatch(EventBatch batch) {
         List<DecodedEvent> events = new ArrayList<>(batch.getPositionDeltasCount());
         WireReader reader = new WireReader(
@@ -105,7 +63,7 @@ public final class DecodedEvent implements DeviceEvent {
                 throw new InvalidInputException("event batch has more events than its " + events.size() + " positions");
             }
             position += batch.getPositionDeltas(events.size());
-            events.add(new DecodedEvent(reader.readNestedField(), position));
+            events.add(new DecodedEvent(reader.readBytesField(), position));
         }
         return events;
     }
@@ -123,77 +81,77 @@ public final class DecodedEvent implements DeviceEvent {
 
     @Override
     public String getDeviceId() {
-        return deviceId;
+        return getFields().deviceId;
     }
 
     @Override
     public String getFeederId() {
-        return feederId;
+        return getFields().feederId;
     }
 
     @Override
     public long getSequence() {
-        return sequence;
+        return getFields().sequence;
     }
 
     @Override
     public EventType getType() {
-        return type;
+        return getFields().type;
     }
 
     @Override
     public long getTimeMillis() {
-        return timeMillis;
+        return getFields().timeMillis;
     }
 
     @Override
     public @Nullable Command getCommand() {
-        return command;
+        return getFields().command;
     }
 
     @Override
     public String getOrderId() {
-        return orderId;
+        return getFields().orderId;
     }
 
     @Override
     public OrderStatus getStatus() {
-        return status;
+        return getFields().status;
     }
 
     @Override
     public @Nullable RefusalReason getRefusalReason() {
-        return refusalReason;
+        return getFields().refusalReason;
     }
 
     @Override
     public long getFilledWh() {
-        return filledWh;
+        return getFields().filledWh;
     }
 
     @Override
     public long getQueuedWh() {
-        return queuedWh;
+        return getFields().queuedWh;
     }
 
     @Override
     public long getPendingReleaseWh() {
-        return pendingReleaseWh;
+        return getFields().pendingReleaseWh;
     }
 
     @Override
     public long getQuoteVersion() {
-        return quoteVersion;
+        return getFields().quoteVersion;
     }
 
     @Override
     public int getQuoteAgeMillis() {
-        return quoteAgeMillis;
+        return getFields().quoteAgeMillis;
     }
 
     @Override
     public int getChangeCount() {
-        return changes.length / PackedChanges.COLUMN_COUNT;
+        return getFields().changes.length / PackedChanges.COLUMN_COUNT;
     }
 
     @Override
@@ -228,10 +186,88 @@ public final class DecodedEvent implements DeviceEvent {
 
     @Override
     public String toString() {
-        return "event " + sequence + " of device '" + deviceId + "': " + type + ", order '" + orderId + "' " + status;
+        return "event " + getSequence() + " of device '" + getDeviceId() + "': " + getType() + ", order '"
+                + getOrderId() + "' " + getStatus();
     }
 
     private long getChange(int index, int column) {
-        return changes[index * PackedChanges.COLUMN_COUNT + column];
+        return getFields().changes[index * PackedChanges.COLUMN_COUNT + column];
+    }
+
+    /** Returns the {@code DeviceEvent} message. */
+    public ByteString getEncoding() {
+        return UnsafeByteOperations.unsafeWrap(encoding);
+    }
+
+    void addTo(EventBatchWriter batch) {
+        batch.addAtPosition(position, encoding, 0, encoding.length);
+    }
+
+    private DecodedEvent checkEncoding() {
+        getFields();
+        return this;
+    }
+
+    private Fields getFields() {
+        Fields parsed = fields;
+        if (parsed == null) {
+            parsed = new Fields(new WireReader(encoding, 0, encoding.length));
+            fields = parsed;
+        }
+        return parsed;
+    }
+
+    private static final class Fields {
+
+        private static final long[] NO_CHANGES = {};
+
+        private final EventType type;
+        private final OrderStatus status;
+        private final @Nullable Command command;
+        private final long[] changes;
+        private String deviceId = "";
+        private String feederId = "";
+        private String orderId = "";
+        private long sequence;
+        private long timeMillis;
+        private @Nullable RefusalReason refusalReason;
+        private long filledWh;
+        private long queuedWh;
+        private long pendingReleaseWh;
+        private long quoteVersion;
+        private int quoteAgeMillis;
+
+        Fields(WireReader reader) {
+            long typeNumber = 0;
+            long statusNumber = 0;
+            WireReader packedCommand = null;
+            WireReader packedChanges = null;
+            while (reader.hasRemaining()) {
+                switch (reader.readFieldNumber()) {
+                    case DEVICE_ID_FIELD_NUMBER -> deviceId = reader.readStringField();
+                    case FEEDER_ID_FIELD_NUMBER -> feederId = reader.readStringField();
+                    case ORDER_ID_FIELD_NUMBER -> orderId = reader.readStringField();
+                    case SEQUENCE_FIELD_NUMBER -> sequence = reader.readVarintField();
+                    case TIME_MILLIS_FIELD_NUMBER -> timeMillis = reader.readVarintField();
+                    case TYPE_FIELD_NUMBER -> typeNumber = reader.readVarintField();
+                    case STATUS_FIELD_NUMBER -> statusNumber = reader.readVarintField();
+                    case REFUSAL_REASON_FIELD_NUMBER ->
+                        refusalReason = EnumCodec.REFUSAL_REASON.decode(reader.readVarintField());
+                    case FILLED_WH_FIELD_NUMBER -> filledWh = reader.readVarintField();
+                    case QUEUED_WH_FIELD_NUMBER -> queuedWh = reader.readVarintField();
+                    case PENDING_RELEASE_WH_FIELD_NUMBER -> pendingReleaseWh = reader.readVarintField();
+                    case QUOTE_VERSION_FIELD_NUMBER -> quoteVersion = reader.readVarintField();
+                    case QUOTE_AGE_MILLIS_FIELD_NUMBER -> quoteAgeMillis = (int) reader.readVarintField();
+                    case COMMAND_FIELD_NUMBER -> packedCommand = reader.readNestedField();
+                    case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
+                    default -> reader.skipField();
+                }
+            }
+            type = EnumCodec.EVENT_TYPE.decode(typeNumber);
+            status = EnumCodec.ORDER_STATUS.decode(statusNumber);
+            long originMillis = TimeSpans.computeOrigin(timeMillis);
+            command = packedCommand == null ? null : PackedCommand.read(packedCommand, deviceId, orderId, originMillis);
+            changes = packedChanges == null ? NO_CHANGES : PackedChanges.read(packedChanges, originMillis);
+        }
     }
 }

@@ -21,7 +21,15 @@ public final class EventBatchWriter {
 
     /** Appends the event in the given byte range, which lies at {@code historyOffset}. */
     public void add(long historyOffset, byte[] bytes, int offset, int length) {
-        long position = epochs.toPosition(historyOffset);
+        addAtPosition(epochs.toPosition(historyOffset), bytes, offset, length);
+    }
+
+    /** Appends an event of another batch, with its position. */
+    public void add(DecodedEvent event) {
+        event.addTo(this);
+    }
+
+    void addAtPosition(long position, byte[] bytes, int offset, int length) {
         writer.writeBytesField(OrderProto.DeviceEventList.EVENTS_FIELD_NUMBER, bytes, offset, length);
         batch.addPositionDeltas(position - previousPosition);
         previousPosition = position;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
 
@@ -55,6 +56,11 @@ final class WireReader {
     long readSignedField() {
         checkWireType(VARINT);
         return readSigned();
+    }
+
+    byte[] readBytesField() {
+        WireReader content = readNestedField();
+        return Arrays.copyOfRange(bytes, content.offset, content.end);
     }
 
     String readStringField() {

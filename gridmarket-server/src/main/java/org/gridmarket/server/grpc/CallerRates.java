@@ -56,7 +56,7 @@ public final class CallerRates implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
     }
 
-    boolean admitBatch(Caller caller, int commandCount) {
+    public boolean admitBatch(Caller caller, int commandCount) {
         return tryAcquire(requests, caller, 1) && tryAcquire(commands, caller, commandCount);
     }
 

@@ -38,6 +38,7 @@ import org.gridmarket.gateway.http.HttpLimits;
 import org.gridmarket.gateway.http.HttpServer;
 import org.gridmarket.gateway.http.Router;
 import org.gridmarket.gateway.openadr.OpenAdrApi;
+import org.gridmarket.gateway.stream.GatewayService;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.Member;
@@ -153,6 +154,7 @@ public final class Node {
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control.createProposer(), shards))
                 .bindService());
+        services.add(new GatewayService(new NodeGatewayHost(client, rates), eventLoops).bindService());
         addComponent(new GrpcServer(
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,

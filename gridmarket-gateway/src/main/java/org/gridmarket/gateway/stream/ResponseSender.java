@@ -1,0 +1,277 @@
+package org.gridmarket.gateway.stream;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventBatchListener;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.EventSubscription;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.QuoteSubscription;
+import org.gridmarket.client.Subscription;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
+import org.gridmarket.protocol.v1.GatewayResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outbound half of a client's stream, with its subscriptions and flow control. It is thread-safe.
+ *
+ * <p>A response leaves when a batch is wholly answered, and otherwise at the next round, so a shard without a leader delays
+ * only its own commands. A slow reader costs a bounded buffer: its stream then reads no more requests, and its event
+ * subscription closes until it can resume from its cursor.
+ */
+final class ResponseSender {
+
+    private static final long MAX_BUFFERED_BYTES = 2 << 20;
+    private static final int READY_THRESHOLD_BYTES = 256 << 10;
+    private static final int BYTES_PER_QUOTED_MARKET = 400;
+    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
+
+    private final ServerCallStreamObserver<GatewayResponse> call;
+    private final Caller caller;
+    private final GridClient client;
+    private final CallerCounter bufferedBytes;
+    private final Executor executor;
+    private final ResponseBuffer buffer = new ResponseBuffer();
+    private final Set<Batch> batches = new HashSet<>();
+    private @Nullable Feed feed;
+    private @Nullable QuoteSubscription quotes;
+    private long quoteByteCount;
+    private long countedByteCount;
+    private long transportByteCount;
+    private long lastResponseNanos = System.nanoTime() - HEARTBEAT_NANOS;
+    private boolean flushScheduled;
+    private boolean readingPaused;
+    private boolean halfClosed;
+    private boolean ended;
+
+    /** The commands of one request. */
+    static final class Batch {
+
+        private final IntConsumer answerListener;
+        private int unansweredCount;
+        private int reportedCount;
+
+        private Batch(int commandCount, IntConsumer answerListener) {
+            this.answerListener = answerListener;
+            unansweredCount = commandCount;
+            reportedCount = commandCount;
+        }
+
+        private void reportAnswers() {
+            answerListener.accept(reportedCount - unansweredCount);
+            reportedCount = unansweredCount;
+        }
+    }
+
+    ResponseSender(
+            ServerCallStreamObserver<GatewayResponse> call,
+            Caller caller,
+            GridClient client,
+            CallerCounter bufferedBytes,
+            Executor executor) {
+        this.call = call;
+        this.caller = caller;
+        this.client = client;
+        this.bufferedBytes = bufferedBytes;
+        this.executor = executor;
+        call.disableAutoRequest();
+        call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
+        call.request(1);
+    }
+
+    synchronized void subscribeEvents(String cursor) {
+        if (feed != null) {
+            throw new InvalidInputException("the stream already has an event_cursor");
+        }
+        feed = new Feed(EventSelection.fromCursor(cursor));
+    }
+
+    synchronized void subscribeQuotes(List<String> marketIds) {
+        if (quotes != null) {
+            throw new InvalidInputException("the stream already has quote_market_ids");
+        }
+        quoteByteCount = (long) marketIds.size() * BYTES_PER_QUOTED_MARKET;
+        countBytes();
+        if (bufferedBytes.isExhausted(caller)) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription(
+                            "token '" + caller.name() + "' has too many subscriptions or unread responses on this node")
+                    .asRuntimeException();
+        }
+        quotes = watchSubscription(client.subscribeQuotes(marketIds, this::addQuote));
+    }
+
+    /** @param answerListener receives how many more of the commands have been answered */
+    synchronized Batch startBatch(int commandCount, IntConsumer answerListener) {
+        Batch batch = new Batch(commandCount, answerListener);
+        if (commandCount > 0) {
+            batches.add(batch);
+        }
+        return batch;
+    }
+
+    synchronized void addResult(Batch batch, long commandNumber, CommandResult result) {
+        if (!ended) {
+            buffer.addResult(commandNumber, result);
+        }
+        if (--batch.unansweredCount == 0) {
+            batch.reportAnswers();
+            batches.remove(batch);
+            scheduleFlush();
+        }
+    }
+
+    synchronized void requestNextMessage() {
+        readingPaused = isFull();
+        if (!readingPaused) {
+            call.request(1);
+        }
+    }
+
+    /** Sends what is waiting, or a heartbeat that is due, if the transport can take it. */
+    synchronized void flush() {
+        flushScheduled = false;
+        batches.forEach(Batch::reportAnswers);
+        if (!ended && call.isReady()) {
+            transportByteCount = 0;
+            if (!buffer.isEmpty() || System.nanoTime() - lastResponseNanos >= HEARTBEAT_NANOS) {
+                sendResponse();
+            }
+            if (halfClosed && batches.isEmpty()) {
+                release();
+                call.onCompleted();
+            } else if (readingPaused) {
+                requestNextMessage();
+            }
+            if (!ended && feed != null && feed.paused && call.isReady()) {
+                feed = new Feed(EventSelection.fromCursor(feed.formatCursor()));
+            }
+        }
+        countBytes();
+    }
+
+    synchronized void completeWhenAnswered() {
+        halfClosed = true;
+    }
+
+    synchronized boolean hasEnded() {
+        return ended;
+    }
+
+    synchronized void fail(Status status) {
+        if (!ended) {
+            release();
+            call.onError(status.asRuntimeException());
+        }
+    }
+
+    synchronized void release() {
+        ended = true;
+        countBytes();
+        if (feed != null) {
+            feed.subscription.close();
+        }
+        if (quotes != null) {
+            quotes.close();
+        }
+    }
+
+    private void sendResponse() {
+        GatewayResponse response = buffer.finish(builder -> {
+            builder.setBatchIntervalMillis(GatewayService.INTERVAL_MILLIS);
+            if (feed != null && builder.getEventsCount() > 0) {
+                builder.setEventCursor(feed.formatCursor());
+            }
+        });
+        call.onNext(response);
+        transportByteCount = call.isReady() ? 0 : response.getSerializedSize();
+        lastResponseNanos = System.nanoTime();
+    }
+
+    private synchronized void addQuote(Quote quote) {
+        buffer.addQuote(quote);
+    }
+
+    private boolean isFull() {
+        return buffer.getByteCount() > MAX_BUFFERED_BYTES
+                || (transportByteCount > 0 && bufferedBytes.isExhausted(caller));
+    }
+
+    private void countBytes() {
+        long byteCount = ended ? 0 : buffer.getByteCount() + transportByteCount + quoteByteCount;
+        bufferedBytes.add(caller, byteCount - countedByteCount);
+        countedByteCount = byteCount;
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled && !ended) {
+            flushScheduled = true;
+            executor.execute(this::flush);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only ends the stream.
+    private <T extends Subscription> T watchSubscription(T subscription) {
+        subscription
+                .getCompletion()
+                .whenCompleteAsync(
+                        (closed, failure) -> {
+                            if (failure != null) {
+                                fail(
+                                        failure instanceof ClientException exception
+                                                ? exception.toStatus()
+                                                : Status.INTERNAL.withDescription(failure.toString()));
+                            }
+                        },
+                        executor);
+        return subscription;
+    }
+
+    /** One run of the event subscription. Its positions are those after the buffered events. */
+    private final class Feed implements EventBatchListener {
+
+        private final Map<Integer, Long> positionsByShardId;
+        private final EventSubscription subscription;
+        private boolean paused;
+
+        Feed(EventSelection selection) {
+            positionsByShardId = new TreeMap<>(selection.positionsByShardId());
+            subscription = watchSubscription(client.subscribeEventBatches(selection, this));
+        }
+
+        String formatCursor() {
+            return subscription.formatCursor(positionsByShardId);
+        }
+
+        @Override
+        public void onEvents(int shardId, List<DecodedEvent> events, long watermark) {
+            synchronized (ResponseSender.this) {
+                if (!paused && !ended) {
+                    buffer.addEvents(shardId, events, watermark);
+                    positionsByShardId.merge(shardId, watermark, Math::max);
+                    if (isFull()) {
+                        paused = true;
+                        subscription.close();
+                    } else if (buffer.getByteCount() > READY_THRESHOLD_BYTES) {
+                        scheduleFlush();
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package org.gridmarket.server.node;
+
+import org.gridmarket.client.GridClient;
+import org.gridmarket.gateway.stream.GatewayHost;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.TokenInterceptor;
+import org.gridmarket.server.grpc.CallerRates;
+
+/** Connects the gateway to the node that it runs in. */
+final class NodeGatewayHost implements GatewayHost {
+
+    private final GridClient client;
+    private final CallerRates rates;
+
+    NodeGatewayHost(GridClient client, CallerRates rates) {
+        this.client = client;
+        this.rates = rates;
+    }
+
+    @Override
+    public GridClient getClient() {
+        return client.withToken(TokenInterceptor.SECRET_KEY.get());
+    }
+
+    @Override
+    public boolean admitBatch(Caller caller, int commandCount) {
+        return rates.admitBatch(caller, commandCount);
+    }
+}
