@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -132,7 +133,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             String secret = Tokens.generateSecret();
             Token token = Tokens.createToken(scope, secret);
             ControlView latest = changeToken(scope.getName(), view -> ControlChanges.createToken(view, token));
-            if (!token.equals(latest.findToken(scope.getName()))) {
+            if (!Objects.equals(token, latest.findToken(scope.getName()))) {
                 throw new InvalidInputException("token '" + scope.getName()
                         + "' was created by an attempt whose answer was lost; revoke it, and create it again");
             }
