@@ -159,9 +159,16 @@ public final class Queries {
 
     /** Returns up to {@code limit} (at most 1,000) of a device's events, from sequence {@code afterSequence + 1}. */
     public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, int limit) {
+        return listDeviceEvents(deviceId, afterSequence, 0, limit);
+    }
+
+    /** Also fails as {@code EXPIRED} if event {@code afterSequence} does not have the time {@code afterTimeMillis}, as after a restore. */
+    public CompletableFuture<EventPage> listDeviceEvents(
+            String deviceId, long afterSequence, long afterTimeMillis, int limit) {
         ListDeviceEventsRequest.Builder request = ListDeviceEventsRequest.newBuilder()
                 .setDeviceId(deviceId)
                 .setAfterSequence(afterSequence)
+                .setAfterTimeMillis(afterTimeMillis)
                 .setLimit(limit);
         return callDevice(
                         deviceId,

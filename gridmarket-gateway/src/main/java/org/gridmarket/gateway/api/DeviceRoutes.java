@@ -9,6 +9,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
@@ -20,9 +21,10 @@ final class DeviceRoutes {
 
     private DeviceRoutes() {}
 
-    private record EventPageJson(List<EventJson> events, long lastSequence) {
-        static EventPageJson of(EventPage page) {
-            return new EventPageJson(page.events().stream().map(EventJson::of).toList(), page.lastSequence());
+    private record EventPageJson(List<EventJson> events, long lastSequence, String cursor) {
+        static EventPageJson of(EventPage page, EventCursor cursor) {
+            return new EventPageJson(
+                    page.events().stream().map(EventJson::of).toList(), page.lastSequence(), cursor.toString());
         }
     }
 
@@ -42,17 +44,18 @@ final class DeviceRoutes {
 
     private static CompletableFuture<Response> listEvents(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
-        long afterSequence =
-                request.getQueryParameter("after").asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED);
+        Field after = request.getQueryParameter("after");
+        EventCursor cursor = EventCursor.read(after);
         if (request.accepts(Response.EVENT_STREAM_TYPE)) {
             // A reconnecting browser repeats the URL, so the header takes precedence.
-            long lastEventId = request.getHeader("Last-Event-ID").asLongOrElse(0, Long.MAX_VALUE, afterSequence);
-            return EventStream.open(client.getQueries(), deviceId, lastEventId);
+            return EventStream.open(
+                    client.getQueries(),
+                    deviceId,
+                    request.getHeader("Last-Event-ID").asOptional().orElse(after));
         }
         int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
-        return client.getQueries()
-                .listDeviceEvents(deviceId, afterSequence, limit)
-                .thenApply(page -> Response.json(EventPageJson.of(page)));
+        return cursor.readPage(client.getQueries(), deviceId, limit)
+                .thenApply(page -> Response.json(EventPageJson.of(page, cursor.advancePast(page))));
     }
 
     private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {

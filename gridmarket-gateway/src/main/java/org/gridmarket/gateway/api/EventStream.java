@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Json;
 import org.gridmarket.gateway.http.Response;
 
@@ -23,18 +24,20 @@ final class EventStream implements Response.StreamedBody {
 
     private final Queries queries;
     private final String deviceId;
-    private long afterSequence;
+    private final boolean hasCursorIds;
+    private EventCursor cursor;
 
-    private EventStream(Queries queries, String deviceId, long afterSequence) {
+    private EventStream(Queries queries, String deviceId, Field after) {
         this.queries = queries;
         this.deviceId = deviceId;
-        this.afterSequence = afterSequence;
+        this.hasCursorIds = EventCursor.hasTime(after);
+        this.cursor = EventCursor.read(after);
     }
 
-    /** Reads once before responding, so that a bad token or an unknown device gets its status code. */
-    static CompletableFuture<Response> open(Queries queries, String deviceId, long afterSequence) {
-        return queries.listDeviceEvents(deviceId, afterSequence, 1)
-                .thenApply(page -> Response.eventStream(new EventStream(queries, deviceId, afterSequence)));
+    /** Reads once before responding, so that a bad token, device or cursor gets its status code. */
+    static CompletableFuture<Response> open(Queries queries, String deviceId, Field after) {
+        EventStream stream = new EventStream(queries, deviceId, after);
+        return stream.cursor.readPage(queries, deviceId, 1).thenApply(page -> Response.eventStream(stream));
     }
 
     @Override
@@ -42,12 +45,14 @@ final class EventStream implements Response.StreamedBody {
         return pollEvents(worker, 0).thenApply(Optional::of);
     }
 
+    /** An idle poll omits the time of the cursor, because checking it reads the disk. */
     private CompletableFuture<String> pollEvents(Executor worker, long idleMillis) {
-        return queries.listDeviceEvents(deviceId, afterSequence, PAGE_SIZE)
+        return queries.listDeviceEvents(deviceId, cursor.sequence(), 1)
                 .thenComposeAsync(
                         page -> {
                             if (!page.events().isEmpty()) {
-                                return CompletableFuture.completedFuture(consumePage(page));
+                                return cursor.readPage(queries, deviceId, PAGE_SIZE)
+                                        .thenApplyAsync(this::consumePage, worker);
                             }
                             return idleMillis < HEARTBEAT_INTERVAL_MILLIS
                                     ? schedulePoll(worker, idleMillis)
@@ -66,8 +71,9 @@ final class EventStream implements Response.StreamedBody {
     private String consumePage(EventPage page) {
         StringBuilder text = new StringBuilder();
         for (DeviceEvent event : page.events()) {
-            afterSequence = event.getSequence();
-            text.append("id: " + afterSequence + "\ndata: " + Json.encode(EventJson.of(event)) + "\n\n");
+            cursor = EventCursor.of(event);
+            String id = hasCursorIds ? cursor.toString() : Long.toString(cursor.sequence());
+            text.append("id: " + id + "\ndata: " + Json.encode(EventJson.of(event)) + "\n\n");
         }
         return text.toString();
     }

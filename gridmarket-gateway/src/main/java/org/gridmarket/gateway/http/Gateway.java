@@ -30,7 +30,8 @@ public final class Gateway {
                 method,
                 template,
                 /* requiresToken= */ true,
-                request -> handler.handle(request, client.withToken(request.getBearerToken())));
+                request -> handler.handle(
+                        request, client.withToken(request.getBearerToken()).withOrigin(request.getOrigin())));
     }
 
     /** Adds a GET route for operator and read-only tokens. It checks the role, so it may answer from a cache. */

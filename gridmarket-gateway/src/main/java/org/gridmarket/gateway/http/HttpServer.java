@@ -1,21 +1,23 @@
 package org.gridmarket.gateway.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import javax.net.ssl.SSLContext;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.http.UriCompliance.Violation;
-import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
+import org.gridmarket.client.StallDetector;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ public final class HttpServer implements AutoCloseable {
     private final Server server;
     private final HttpLimits limits;
     private final Quotas quotas;
+    private final ScheduledThreadPoolExecutor timer =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("http-timer", true));
 
     public HttpServer(Router router, Authenticator authenticator, HttpLimits limits, MeterRegistry registry) {
         QueuedThreadPool threads = new QueuedThreadPool(THREAD_COUNT, THREAD_COUNT);
@@ -37,8 +41,10 @@ public final class HttpServer implements AutoCloseable {
         threads.setReservedThreads(0);
         this.limits = limits;
         quotas = new Quotas(limits);
-        server = new Server(threads, new ScheduledExecutorScheduler("http-timer", true), null);
-        server.setHandler(new RouteHandler(router, authenticator, limits, quotas, new HttpMetrics(registry)));
+        timer.setRemoveOnCancelPolicy(true);
+        server = new Server(threads, new ScheduledExecutorScheduler(timer), null);
+        server.setHandler(new RouteHandler(
+                router, authenticator, limits, quotas, new HttpMetrics(registry), StallDetector.start(timer)));
         server.setErrorHandler(RouteHandler::handleProtocolError);
     }
 
@@ -48,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
      * @param sslContext null for plain HTTP, which is allowed on a loopback address only
      * @return the bound port, which the system chooses if that of {@code address} is 0
      */
-    public int start(InetSocketAddress address, @Nullable SSLContext sslContext) throws IOException {
+    public int start(InetSocketAddress address, @Nullable SslContext sslContext) throws IOException {
         if (sslContext == null
                 && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
             throw new InvalidInputException(
@@ -73,9 +79,10 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
+        timer.shutdownNow();
     }
 
-    private ServerConnector createConnector(@Nullable SSLContext sslContext) {
+    private ServerConnector createConnector(@Nullable SslContext sslContext) {
         HttpConfiguration configuration = new HttpConfiguration();
         configuration.setSendServerVersion(false);
         configuration.setRequestHeaderSize(MAX_REQUEST_HEAD_BYTES);
@@ -89,16 +96,14 @@ public final class HttpServer implements AutoCloseable {
                 Violation.AMBIGUOUS_PATH_ENCODING,
                 Violation.AMBIGUOUS_EMPTY_SEGMENT,
                 Violation.SUSPICIOUS_PATH_CHARACTERS));
-        SslContextFactory.Server tls = null;
-        if (sslContext != null) {
-            tls = new SslContextFactory.Server();
-            tls.setSslContext(sslContext);
-            // A load balancer forwards its own name in the Host header.
-            configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
-        }
         HttpConnectionFactory http = new HttpConnectionFactory(configuration);
         http.addEventListener(quotas);
-        return new ServerConnector(
-                server, /* acceptors= */ 0, /* selectors= */ 1, AbstractConnectionFactory.getFactories(tls, http));
+        ConnectionFactory[] protocols = {http};
+        if (sslContext != null) {
+            // A load balancer forwards its own name in the Host header.
+            configuration.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+            protocols = new ConnectionFactory[] {new NativeTlsConnectionFactory(sslContext), http};
+        }
+        return new ServerConnector(server, /* acceptors= */ 0, /* selectors= */ 1, protocols);
     }
 }

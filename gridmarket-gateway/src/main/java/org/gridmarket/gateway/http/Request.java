@@ -14,6 +14,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,21 @@ public final class Request {
     private final Fields queryParameters = new Fields(/* caseSensitive= */ true);
     private final byte[] body;
     private final @Nullable Caller caller;
+    private final ChangeOrigin origin;
 
     /** Throws an exception if {@code route} needs a token, or does not declare one of the query parameters. */
-    Request(Router.Route route, HttpURI uri, HttpFields headers, byte[] body, @Nullable Caller caller) {
+    Request(
+            Router.Route route,
+            HttpURI uri,
+            HttpFields headers,
+            byte[] body,
+            @Nullable Caller caller,
+            ChangeOrigin origin) {
         this.headers = headers;
         this.encodedPathParameters = route.path().getPathParams(uri.getPath());
         this.body = body;
         this.caller = caller;
+        this.origin = origin;
         if (route.requiresToken()) {
             requireCaller();
         }
@@ -99,6 +108,10 @@ public final class Request {
             throw createAuthenticationFailure(headers);
         }
         return caller;
+    }
+
+    ChangeOrigin getOrigin() {
+        return origin;
     }
 
     String getBearerToken() {

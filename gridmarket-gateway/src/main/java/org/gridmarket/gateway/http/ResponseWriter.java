@@ -1,6 +1,5 @@
 package org.gridmarket.gateway.http;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -13,14 +12,12 @@ import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.EofException;
-import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Response}, with at most one chunk in memory. */
 final class ResponseWriter {
     private static final byte[] NO_CONTENT = {};
-    private static final int DISCARD_BUFFER_BYTES = 1024;
 
     private final org.eclipse.jetty.server.Response output;
     private final IntConsumer memoryReservation;
@@ -61,7 +58,7 @@ final class ResponseWriter {
                 return;
             }
             if (isEventStream) {
-                watchForDisconnection();
+                new DisconnectionDetector(output).closeOnDisconnection();
             }
             writeNextChunk(body);
         });
@@ -75,19 +72,6 @@ final class ResponseWriter {
                         text -> writeContent(false, text.getBytes(StandardCharsets.UTF_8), () -> writeNextChunk(body)),
                         () -> writeLast(NO_CONTENT)))
                 .whenComplete(this::abortOnFailure);
-    }
-
-    /** Discards input until its end, because Jetty notices a disconnection only when a write fails. */
-    private void watchForDisconnection() {
-        try {
-            if (endPoint.fill(BufferUtil.allocate(DISCARD_BUFFER_BYTES)) < 0) {
-                endPoint.close();
-            } else {
-                endPoint.tryFillInterested(Callback.from(this::watchForDisconnection, endPoint::close));
-            }
-        } catch (IOException exception) {
-            endPoint.close(exception);
-        }
     }
 
     private void writeLast(byte[] content) {

@@ -13,7 +13,9 @@ import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.NanoTime;
 import org.eclipse.jetty.util.Promise;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.Futures;
+import org.gridmarket.client.StallDetector;
 import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,16 @@ final class RouteHandler extends Handler.Abstract {
     private final HttpLimits limits;
     private final Quotas quotas;
     private final HttpMetrics metrics;
+    private final StallDetector stalls;
 
-    RouteHandler(Router router, Authenticator authenticator, HttpLimits limits, Quotas quotas, HttpMetrics metrics) {
+    RouteHandler(
+            Router router,
+            Authenticator authenticator,
+            HttpLimits limits,
+            Quotas quotas,
+            HttpMetrics metrics,
+            StallDetector stalls) {
+        this.stalls = stalls;
         this.router = router;
         this.authenticator = authenticator;
         this.limits = limits;
@@ -60,6 +70,8 @@ final class RouteHandler extends Handler.Abstract {
     private final class Exchange extends org.eclipse.jetty.server.Request.Wrapper {
         private final org.eclipse.jetty.server.Response output;
         private final String path;
+        private final long arrivalNanos = stalls.estimateArrivalNanos();
+        private final DisconnectionDetector disconnection;
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
         private int bodyBytes;
@@ -67,6 +79,7 @@ final class RouteHandler extends Handler.Abstract {
         Exchange(org.eclipse.jetty.server.Request request, org.eclipse.jetty.server.Response output) {
             super(request);
             this.output = output;
+            this.disconnection = new DisconnectionDetector(output);
             this.path = String.valueOf(request.getHttpURI().getPath());
         }
 
@@ -79,6 +92,7 @@ final class RouteHandler extends Handler.Abstract {
                     .thenApplyAsync(this::reserveResponse, worker)
                     .exceptionally(failure -> router.formatFailure(path, Failures.translate(failure, path, limits)))
                     .thenCompose(response -> {
+                        disconnection.stopPolling();
                         metrics.recordResponse(caller, response.status(), NanoTime.since(getBeginNanoTime()));
                         return ResponseWriter.write(response, output, this::reserveMemory);
                     })
@@ -128,9 +142,10 @@ final class RouteHandler extends Handler.Abstract {
 
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
+            ChangeOrigin origin = new ChangeOrigin(arrivalNanos, disconnection::isAbandoned);
             // The copy keeps the timeout from failing a future that the handler shares between requests.
             return route.handler()
-                    .handle(new Request(route, getHttpURI(), getHeaders(), body, caller))
+                    .handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin))
                     .copy()
                     .orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS);
         }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
@@ -169,6 +170,29 @@ class HttpServerTest {
     }
 
     @Test
+    void detectsAbandonedRequest() throws IOException {
+        CompletableFuture<Request> received = addBlockedRoute(new CompletableFuture<>());
+        startServer(HttpLimits.DEFAULTS);
+        Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n");
+        BooleanSupplier isAbandoned = received.join().getOrigin().isAbandoned();
+        assertThat(isAbandoned.getAsBoolean()).isFalse();
+        socket.close();
+        await().until(isAbandoned::getAsBoolean);
+    }
+
+    @Test
+    void closesConnectionWhoseNextRequestWasDiscarded() throws IOException {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        CompletableFuture<Request> received = addBlockedRoute(response);
+        startServer(HttpLimits.DEFAULTS);
+        try (Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n" + formatPost("/length", 50_000))) {
+            assertThat(received.join().getOrigin().isAbandoned().getAsBoolean()).isFalse();
+            response.complete(Response.json("done"));
+            assertThat(readToEnd(socket)).contains("Connection: close").endsWith("\"done\"");
+        }
+    }
+
+    @Test
     void rejectsOversizedBody() throws IOException {
         startServer(new HttpLimits(10, 10, 10, 100, LONG_TIMEOUT, LONG_TIMEOUT));
         assertThat(post(10)).endsWith("[10]");
@@ -183,12 +207,8 @@ class HttpServerTest {
 
     @Test
     void boundsTotalSizeOfLargeBodies() throws IOException {
-        CompletableFuture<Request> received = new CompletableFuture<>();
         CompletableFuture<Response> response = new CompletableFuture<>();
-        router.add(POST, "/blocked", request -> {
-            received.complete(request);
-            return response;
-        });
+        CompletableFuture<Request> received = addBlockedRoute(response);
         startServer(new HttpLimits(50_000, 50_000, 10, 100, LONG_TIMEOUT, LONG_TIMEOUT));
         try (Socket socket = send(formatPost("/blocked", 50_000))) {
             received.join();
@@ -295,6 +315,15 @@ class HttpServerTest {
                                 router, HttpServerTest::findCaller, HttpLimits.DEFAULTS, new SimpleMeterRegistry())
                         .start(address, null))
                 .hasMessageContaining("requires TLS");
+    }
+
+    private CompletableFuture<Request> addBlockedRoute(CompletableFuture<Response> response) {
+        CompletableFuture<Request> received = new CompletableFuture<>();
+        router.add(POST, "/blocked", request -> {
+            received.complete(request);
+            return response;
+        });
+        return received;
     }
 
     private void assertOperatorAndHealthCheckAreServed() throws IOException {

@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
@@ -28,6 +30,7 @@ import org.gridmarket.shard.ShardReplica;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 import org.gridmarket.shard.history.DeviceHistory;
+import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.rpc.Statuses;
 
 /** The calls of the order path. */
@@ -101,6 +104,12 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         ListDeviceEventsResponse.Builder response =
                 ListDeviceEventsResponse.newBuilder().setLastSequence(device.lastEventSequence());
         DeviceHistory history = state.getDeviceHistory();
+        if (isCursorLost(request, device, history)) {
+            throw Status.OUT_OF_RANGE
+                    .withDescription("device '" + deviceId + "' does not have event " + afterSequence
+                            + " of the cursor; a restore or a forced recovery may have lost it")
+                    .asRuntimeException();
+        }
         if (afterSequence == EventPage.OLDEST_RETAINED) {
             long expiredBeforeMillis = state.readExpiredBeforeMillis();
             afterSequence = expiredBeforeMillis == 0
@@ -116,6 +125,24 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                     history.listEvents(deviceId, device.lastPosition(), afterSequence + 1, afterSequence + eventCount));
         }
         return response.build();
+    }
+
+    private static boolean isCursorLost(ListDeviceEventsRequest request, DeviceDetail device, DeviceHistory history)
+            throws IOException {
+        long sequence = request.getAfterSequence();
+        if (sequence > device.lastEventSequence()) {
+            return true;
+        }
+        if (sequence <= 0 || request.getAfterTimeMillis() == 0) {
+            return false;
+        }
+        try {
+            var batch = history.listEvents(request.getDeviceId(), device.lastPosition(), sequence, sequence);
+            return DecodedEvent.decodeBatch(batch).get(0).getTimeMillis() != request.getAfterTimeMillis();
+        } catch (ExpiredEventsException expired) {
+            // The cursor of a device that was idle for the whole retention is valid, but cannot be checked.
+            return false;
+        }
     }
 
     private static LocateDevicesResponse findDevices(LocateDevicesRequest request, Caller caller, ShardView view) {

@@ -10,13 +10,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.transport.TransportConfig;
@@ -47,21 +43,8 @@ public final class NodeTls {
         return authorityCertificateFile;
     }
 
-    public SSLContext createHttpContext() throws IOException {
-        char[] password = {};
-        try {
-            // Unlike PKCS #12, JKS spends no start-up time on key derivation. The store exists only in memory.
-            KeyStore keys = KeyStore.getInstance("JKS");
-            keys.load(null, null);
-            keys.setKeyEntry("node", readPrivateKey(), password, readCertificates());
-            KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            factory.init(keys, password);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(factory.getKeyManagers(), new TrustManager[0], null);
-            return context;
-        } catch (GeneralSecurityException exception) {
-            throw new InvalidInputException("cannot configure TLS: " + exception.getMessage(), exception);
-        }
+    public SslContext createHttpContext() throws SSLException {
+        return startServerContext().build();
     }
 
     public SslContext createGrpcContext() throws SSLException {

@@ -10,9 +10,17 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientException.Kind;
 import org.gridmarket.client.ClientOptions;
@@ -33,6 +42,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -51,6 +61,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Access control and administration on three nodes with TLS. */
 @Timeout(120)
@@ -77,6 +89,30 @@ class SecureClusterTest {
     void anUnknownOrEmptyTokenIsRefused() {
         assertFails(operator.withToken("gm_unknown").getQueries().getClock(), Kind.UNAUTHENTICATED);
         assertFails(operator.withToken("").getQueries().getClock(), Kind.UNAUTHENTICATED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+    void httpsCarriesBodiesOfManyRecords(String protocol) throws Exception {
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new ByteArrayInputStream(
+                        cluster.getClusterFile().caCertificate().getBytes(StandardCharsets.UTF_8)))
+                .build();
+        HttpClient client = HttpClient.newBuilder()
+                .sslContext(tls.context())
+                .sslParameters(new SSLParameters(null, new String[] {protocol}))
+                .build();
+        URI node = URI.create(cluster.getClusterFile().nodes().get(0).httpUrl());
+        HttpRequest upload = HttpRequest.newBuilder(node.resolve("/v1/markets/south/margin"))
+                .header("Authorization", "Bearer " + cluster.getClusterFile().operatorToken())
+                .POST(HttpRequest.BodyPublishers.ofString(" ".repeat(500_000) + "{\"marginKw\": 0}"))
+                .build();
+        assertThat(client.send(upload, BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+        HttpRequest download =
+                HttpRequest.newBuilder(node.resolve("/openapi.yaml")).build();
+        assertThat(client.send(download, BodyHandlers.ofInputStream()).body())
+                .hasSameContentAs(HttpApi.class.getResourceAsStream("openapi.yaml"));
     }
 
     @Test

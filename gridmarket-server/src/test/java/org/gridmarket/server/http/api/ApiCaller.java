@@ -44,9 +44,9 @@ record ApiCaller(String nodeUrl, String token, ApiDescription description) {
                 .statusCode();
     }
 
-    Stream<String> openEventStream(String target, long lastEventId) {
+    Stream<String> openEventStream(String target, Object lastEventId) {
         HttpRequest request = createRequest(target, "text/event-stream")
-                .header("Last-Event-ID", Long.toString(lastEventId))
+                .header("Last-Event-ID", lastEventId.toString())
                 .build();
         HttpResponse<Stream<String>> response = HTTP_CLIENT
                 .sendAsync(request, HttpResponse.BodyHandlers.ofLines())

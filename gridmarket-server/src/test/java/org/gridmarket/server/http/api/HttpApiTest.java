@@ -38,6 +38,7 @@ import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Json;
 import org.gridmarket.gateway.http.Router;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -109,8 +110,48 @@ class HttpApiTest {
                 .containsSubsequence("accepted", "amended", "cancelled");
         assertThat(sumField(events, "energyKwh")).isZero();
         assertThat(api.get(device + "/events?after=1&limit=1").get("events")).containsExactly(events.get(1));
-        assertThat(api.get(device + "/events?after=" + Long.MAX_VALUE).get("events"))
-                .isEmpty();
+        api.call(410, "GET", device + "/events?after=" + Long.MAX_VALUE, "");
+    }
+
+    @Test
+    void refusesCursorOfReissuedEvent() {
+        String device = enrolDevice("cursor", "north-1");
+        assertThat(api.get(device + "/events").get("cursor").asText()).isEqualTo("0@0");
+        long firstMillis = Instant.parse(api.post(device + "/commands", formatCancel(1))
+                        .get("time")
+                        .asText())
+                .toEpochMilli();
+        String cursor = api.get(device + "/events?after=0@0").get("cursor").asText();
+        assertThat(cursor).isEqualTo("1@" + firstMillis);
+        assertThat(api.get(device + "/events?after=" + cursor).get("cursor").asText())
+                .isEqualTo(cursor);
+        api.call(410, "GET", device + "/events?after=1@" + (firstMillis - 1), "");
+        api.call(400, "GET", device + "/events?after=1@", "");
+
+        JsonNode second = api.post(device + "/commands", formatCancel(2));
+        JsonNode page = api.get(device + "/events?after=" + cursor);
+        assertThat(page.get("events")).containsExactly(second);
+        try (Stream<String> stream = api.openEventStream(device + "/events", cursor)) {
+            assertThat(stream.findFirst()).hasValue("id: " + page.get("cursor").asText());
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void reportsPausedNodeAsUnhealthy() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.pauseCluster();
+            try {
+                assertThat(api.call(503, "GET", "/readyz", "").get("message").asText())
+                        .contains("is paused");
+                waitUntil(() -> !api.get("/v1/cluster").get("healthy").asBoolean());
+            } finally {
+                maintenance.resumeCluster();
+            }
+        }
+        waitUntil(() -> api.getStatus("/readyz") == 200
+                && api.get("/v1/cluster").get("healthy").asBoolean());
     }
 
     @Test

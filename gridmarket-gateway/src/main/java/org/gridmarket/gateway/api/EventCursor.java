@@ -1,0 +1,53 @@
+package org.gridmarket.gateway.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.gridmarket.client.EventPage;
+import org.gridmarket.client.Queries;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.gateway.http.Field;
+
+/**
+ * The last event that a client has of a device. A restore issues sequences again, and {@code timeMillis} distinguishes the
+ * new event from the lost one. It is 0 if the client gave a sequence alone.
+ */
+record EventCursor(long sequence, long timeMillis) {
+    private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})@([0-9]{1,18})");
+
+    static EventCursor of(DeviceEvent event) {
+        return new EventCursor(event.getSequence(), event.getTimeMillis());
+    }
+
+    /** Reads {@code SEQUENCE} or {@code SEQUENCE@MILLIS}. An absent field selects the oldest retained event. */
+    static EventCursor read(Field field) {
+        if (!hasTime(field)) {
+            return new EventCursor(field.asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED), 0);
+        }
+        Matcher matcher = FORMAT.matcher(field.asText());
+        if (!matcher.matches()) {
+            throw field.reject("expected an event sequence, or the cursor of a page");
+        }
+        return new EventCursor(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
+    }
+
+    static boolean hasTime(Field field) {
+        return field.isPresent() && field.asText().contains("@");
+    }
+
+    CompletableFuture<EventPage> readPage(Queries queries, String deviceId, int limit) {
+        return queries.listDeviceEvents(deviceId, sequence, timeMillis, limit);
+    }
+
+    /** Returns the cursor after {@code page}, which was read from this one. */
+    EventCursor advancePast(EventPage page) {
+        return page.events().isEmpty()
+                ? new EventCursor(page.lastSequence(), timeMillis)
+                : of(page.events().get(page.events().size() - 1));
+    }
+
+    @Override
+    public String toString() {
+        return sequence + "@" + timeMillis;
+    }
+}
