@@ -15,6 +15,10 @@
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../distribution/prometheus</directory>
+      <outputDirectory>prometheus</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -12,6 +12,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -154,7 +155,7 @@ public final class ShardCluster implements AutoCloseable {
 
     /** Returns a channel to a node's services, on which every call is authenticated as {@code caller}. */
     public ManagedChannel connect(String nodeId, Caller caller) {
-        return connect(nodeId, caller, new CallerRates());
+        return connect(nodeId, caller, new CallerRates(new SimpleMeterRegistry()));
     }
 
     public ManagedChannel connect(String nodeId, Caller caller, CallerRates rates) {

@@ -11,7 +11,7 @@ import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times requests. No label holds text that an unauthenticated client chooses. */
-final class HttpMetrics {
+public final class HttpMetrics {
     private final MeterProvider<Counter> responses;
     private final Timer latency;
 
@@ -19,8 +19,16 @@ final class HttpMetrics {
         responses = Counter.builder("gridmarket.http.responses")
                 .description("HTTP responses")
                 .withRegistry(registry);
-        latency = Timer.builder("gridmarket.http.latency")
-                .description("Time from the start of an HTTP request to the start of its response")
+        latency = createLatencyTimer(
+                registry,
+                "gridmarket.http.latency",
+                "Time from the start of an HTTP request to the start of its response");
+    }
+
+    /** Returns a timer with the buckets that all latency histograms share. */
+    public static Timer createLatencyTimer(MeterRegistry registry, String name, String description) {
+        return Timer.builder(name)
+                .description(description)
                 .serviceLevelObjectives(LongStream.of(10, 25, 50, 100, 250, 1000, 5000)
                         .mapToObj(Duration::ofMillis)
                         .toArray(Duration[]::new))

@@ -5,6 +5,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.LongSupplier;
 import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.access.Caller;
@@ -25,12 +26,14 @@ public final class CallerRates implements ServerInterceptor {
     private final RateLimiter<String> requests;
     private final RateLimiter<String> commands;
     private final LongSupplier nanoClock;
+    private final TrafficMetrics metrics;
 
-    public CallerRates() {
-        this(MAX_REQUESTS_PER_SECOND, MAX_COMMANDS_PER_SECOND, System::nanoTime);
+    public CallerRates(MeterRegistry registry) {
+        this(MAX_REQUESTS_PER_SECOND, MAX_COMMANDS_PER_SECOND, System::nanoTime, registry);
     }
 
-    CallerRates(int maxRequestsPerSecond, int maxCommandsPerSecond, LongSupplier nanoClock) {
+    CallerRates(int maxRequestsPerSecond, int maxCommandsPerSecond, LongSupplier nanoClock, MeterRegistry registry) {
+        this.metrics = new TrafficMetrics(registry);
         this.maxRequestsPerSecond = maxRequestsPerSecond;
         this.requests = new RateLimiter<>(maxRequestsPerSecond);
         this.commands = new RateLimiter<>(maxCommandsPerSecond);
@@ -41,6 +44,7 @@ public final class CallerRates implements ServerInterceptor {
     public <I, O> ServerCall.Listener<I> interceptCall(
             ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
         Caller caller = Caller.getCurrent();
+        metrics.recordCall(caller);
         if (tryAcquire(requests, caller, 1)) {
             return next.startCall(call, headers);
         }
@@ -54,6 +58,10 @@ public final class CallerRates implements ServerInterceptor {
         String description = "token '" + caller.name() + "' " + reason;
         call.close(Status.RESOURCE_EXHAUSTED.withDescription(description), trailers);
         return new ServerCall.Listener<>() {};
+    }
+
+    TrafficMetrics getMetrics() {
+        return metrics;
     }
 
     public boolean admitBatch(Caller caller, int commandCount) {

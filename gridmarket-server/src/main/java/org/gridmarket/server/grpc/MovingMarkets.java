@@ -19,7 +19,7 @@ import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 
 /** Keeps a read from reporting that something does not exist, when its market may only be between two shards. */
-final class MovingMarkets {
+public final class MovingMarkets {
     private static final long MAX_LOCK_NANOS = 500_000;
 
     private MovingMarkets() {}
@@ -35,7 +35,7 @@ final class MovingMarkets {
      * Runs {@code query} on each market. It releases the shard's lock every {@link #MAX_LOCK_NANOS}, so log entries are
      * applied during the scan. It fails if the result would lack a market that is moving away.
      */
-    static <T> List<T> queryEachMarket(ShardState state, BiFunction<ShardQueries, String, T> query) {
+    public static <T> List<T> queryEachMarket(ShardState state, BiFunction<ShardQueries, String, T> query) {
         List<String> marketIds = state.query(view -> {
             if (view.handoff().isFrozen()) {
                 throw createFailure();

@@ -1,6 +1,8 @@
 package org.gridmarket.server.node;
 
 import io.grpc.ServerServiceDefinition;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -29,6 +31,7 @@ import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.RoutingService;
 import org.gridmarket.control.rebalancing.MoveSupervisor;
 import org.gridmarket.control.rebalancing.RebalancingService;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.gateway.api.GatewayWarmUp;
 import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.gateway.dashboard.Dashboard;
@@ -50,9 +53,14 @@ import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
+import org.gridmarket.server.monitoring.CertificateMetrics;
+import org.gridmarket.server.monitoring.CurtailmentCounter;
+import org.gridmarket.server.monitoring.MarketMetrics;
 import org.gridmarket.server.monitoring.NodeMetrics;
+import org.gridmarket.server.monitoring.ReplicaMetrics;
 import org.gridmarket.server.security.NodeTls;
 import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.clock.TimeSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +80,7 @@ public final class Node {
     private final InetAddress bindAddress;
     private final @Nullable NodeTls tls;
     private final EventLoopGroup eventLoops;
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
     private Node(NodeBundle bundle) {
@@ -105,12 +114,18 @@ public final class Node {
         ControlCache cache = addComponent(data.getControlDirectory().openCache(bundle.readSeedState()));
         NodeTransport transport = addComponent(startTransport(cache));
         ReplicationHost replication = addComponent(new ReplicationHost(transport, ReplicationOptions.DEFAULTS));
+        CachedRouting routing = new CachedRouting(cache);
+        CurtailmentCounter curtailments = new CurtailmentCounter(registry);
         ShardHost shards = addComponent(new ShardHost(
                 data.getShardsDirectory(),
                 transport,
                 replication,
-                new CachedRouting(cache),
-                cache.getView().getClock()));
+                routing,
+                cache.getView().getClock(),
+                TimeSource.SYSTEM,
+                curtailments,
+                MarketShard.RULES_VERSION));
+        curtailments.startCounting(shards, routing);
         ControlPlane control = addComponent(new ControlPlane(
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
@@ -118,7 +133,7 @@ public final class Node {
         addComponent(new MoveSupervisor(cache, control, transport, shards));
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, nodeRequests, shards, client);
-        startHttpServer(cache, client, shards);
+        startHttpServer(cache, client, createMetrics(control, shards));
         control.markServing();
         GatewayWarmUp.startThread(client);
     }
@@ -146,7 +161,7 @@ public final class Node {
     private void startGrpcServer(
             ControlCache cache, ControlPlane control, NodeRequests nodeRequests, ShardHost shards, GridClient client)
             throws IOException {
-        CallerRates rates = new CallerRates();
+        CallerRates rates = new CallerRates(registry);
         List<ServerServiceDefinition> services =
                 new ArrayList<>(ShardServices.create(shards, nodeRequests.getEnrolmentGuard(), rates));
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
@@ -164,17 +179,24 @@ public final class Node {
                 services));
     }
 
-    private void startHttpServer(ControlCache cache, GridClient client, ShardHost shards) throws IOException {
+    private NodeMetrics createMetrics(ControlPlane control, ShardHost shards) {
+        if (tls != null) {
+            new CertificateMetrics(tls).bindTo(registry);
+        }
+        return new NodeMetrics(
+                shards, registry, List.of(new ReplicaMetrics(control, shards), new MarketMetrics(shards)));
+    }
+
+    private void startHttpServer(ControlCache cache, GridClient client, NodeMetrics metrics) throws IOException {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
         // The node's own copy of the tokens answers even when no shard has a leader.
         Authenticator authenticator = secret -> CompletableFuture.completedFuture(
                 Optional.ofNullable(cache.getView().getCallersBySecretHash().get(Tokens.hashSecret(secret))));
-        NodeMetrics metrics = new NodeMetrics(shards);
         HttpApi.addRoutes(router, gateway, metrics);
         OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);
-        addComponent(new HttpServer(router, authenticator, HttpLimits.DEFAULTS, metrics.getTrafficRegistry()))
+        addComponent(new HttpServer(router, authenticator, HttpLimits.DEFAULTS, registry))
                 .start(
                         new InetSocketAddress(bindAddress, member.getHttpPort()),
                         tls == null ? null : tls.createHttpContext());

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
@@ -43,6 +45,15 @@ public final class NodeTls {
         return authorityCertificateFile;
     }
 
+    public Map<String, Instant> readExpiryTimes() {
+        return Map.of(
+                "node", readCertificates(certificateFile)[0].getNotAfter().toInstant(),
+                "authority",
+                        readCertificates(authorityCertificateFile)[0]
+                                .getNotAfter()
+                                .toInstant());
+    }
+
     public SslContext createHttpContext() throws SSLException {
         return startServerContext().build();
     }
@@ -56,7 +67,7 @@ public final class NodeTls {
         return new TransportConfig.Tls(
                 startServerContext().clientAuth(ClientAuth.REQUIRE).build(),
                 SslContextBuilder.forClient()
-                        .keyManager(readPrivateKey(), readCertificates())
+                        .keyManager(readPrivateKey(), readCertificates(certificateFile))
                         .trustManager(authorityCertificateFile.toFile())
                         .endpointIdentificationAlgorithm("HTTPS")
                         .protocols("TLSv1.3")
@@ -72,7 +83,7 @@ public final class NodeTls {
         }
     }
 
-    private X509Certificate[] readCertificates() {
+    private static X509Certificate[] readCertificates(Path certificateFile) {
         try (InputStream input = Files.newInputStream(certificateFile)) {
             return CertificateUtils.getX509Certificates(input);
         } catch (IOException | GeneralSecurityException exception) {
@@ -82,7 +93,7 @@ public final class NodeTls {
 
     private SslContextBuilder startServerContext() {
         try {
-            return SslContextBuilder.forServer(readPrivateKey(), readCertificates())
+            return SslContextBuilder.forServer(readPrivateKey(), readCertificates(certificateFile))
                     .trustManager(authorityCertificateFile.toFile())
                     .protocols("TLSv1.3", "TLSv1.2");
         } catch (IllegalArgumentException exception) {

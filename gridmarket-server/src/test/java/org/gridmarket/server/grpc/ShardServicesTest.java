@@ -11,6 +11,7 @@ import static org.gridmarket.shard.TestGrid.createCommands;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -127,7 +128,9 @@ class ShardServicesTest {
                 .extracting(DecodedEvent::getSequence)
                 .containsExactly(701L, 702L, 703L);
         assertThat(client.listEvents("far-1", 1499, 10)).hasSize(1);
-        assertThat(client.listEvents("far-1", Long.MAX_VALUE, 10)).isEmpty();
+        assertThat(client.listEvents("far-1", 1500, 10)).isEmpty();
+        assertFails(Status.Code.OUT_OF_RANGE, () -> TradingServiceGrpc.newBlockingStub(connect(VIEWER))
+                .listDeviceEvents(ListDeviceEventsRequest.newBuilder().setShardId(FAR_SHARD).setDeviceId("far-1").setAfterSequence(1501).build()));
         assertThat(client.submit(commands).getUndecidedList())
                 .extracting(repeat ->
                         DecodedEvent.decode(repeat.getRepeatedDecision()).getCommand())
@@ -206,7 +209,7 @@ class ShardServicesTest {
     void refusesCommandsPastATokensRateUntilTheNextSecond() {
         Caller caller = new Caller("limited", Role.AGGREGATOR, List.of("far-19"));
         AtomicLong nowNanos = new AtomicLong();
-        CallerRates rates = new CallerRates(100, 3, nowNanos::get);
+        CallerRates rates = new CallerRates(100, 3, nowNanos::get, new SimpleMeterRegistry());
         try (TestStream stream =
                 new TestStream(connect(caller, rates), OpenStream.newBuilder().setShardId(FAR_SHARD))) {
             stream.submit(createCommands("far-19", 1, 2));
@@ -226,7 +229,8 @@ class ShardServicesTest {
 
     @Test
     void refusesCallsPastATokensRate() {
-        var queries = QueryServiceGrpc.newBlockingStub(connect(VIEWER, new CallerRates(1, 1, () -> 0)));
+        var queries = QueryServiceGrpc.newBlockingStub(
+                connect(VIEWER, new CallerRates(1, 1, () -> 0, new SimpleMeterRegistry())));
         var request = TestClient.createMarketRequest("far");
 
         assertThat(queries.getQuote(request).getVersion()).isPositive();

@@ -29,6 +29,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLParameters;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientException.Kind;
@@ -94,15 +96,7 @@ class SecureClusterTest {
     @ParameterizedTest
     @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
     void httpsCarriesBodiesOfManyRecords(String protocol) throws Exception {
-        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(new ByteArrayInputStream(
-                        cluster.getClusterFile().caCertificate().getBytes(StandardCharsets.UTF_8)))
-                .build();
-        HttpClient client = HttpClient.newBuilder()
-                .sslContext(tls.context())
-                .sslParameters(new SSLParameters(null, new String[] {protocol}))
-                .build();
+        HttpClient client = createHttpClient(protocol);
         URI node = URI.create(cluster.getClusterFile().nodes().get(0).httpUrl());
         HttpRequest upload = HttpRequest.newBuilder(node.resolve("/v1/markets/south/margin"))
                 .header("Authorization", "Bearer " + cluster.getClusterFile().operatorToken())
@@ -113,6 +107,42 @@ class SecureClusterTest {
                 HttpRequest.newBuilder(node.resolve("/openapi.yaml")).build();
         assertThat(client.send(download, BodyHandlers.ofInputStream()).body())
                 .hasSameContentAs(HttpApi.class.getResourceAsStream("openapi.yaml"));
+    }
+
+    @Test
+    void exportsEveryMetricOfTheAlertingRules() throws Exception {
+        assertDecided(placeOrder(operator, "ev-2", "south-1", "measured"));
+        HttpClient client = createHttpClient("TLSv1.3");
+        StringBuilder metrics = new StringBuilder();
+        for (var node : cluster.getClusterFile().nodes()) {
+            HttpRequest scrape = HttpRequest.newBuilder(URI.create(node.httpUrl() + "/metrics"))
+                    .header(
+                            "Authorization",
+                            "Bearer " + cluster.getClusterFile().operatorToken())
+                    .build();
+            // A node has series of its responses from the second one on.
+client.send(scrape, BodyHandlers.discarding());
+            metrics.append(client.send(scrape, BodyHandlers.ofString()).body());
+        }
+        String rules = Files.readString(
+                Path.of(System.getProperty("gridmarket.projectDirectory"), "distribution/prometheus/rules.yaml"));
+        assertThat(Pattern.compile("gridmarket_\\w+").matcher(rules).results().map(MatchResult::group))
+                .isNotEmpty()
+                .allMatch(name -> Pattern.compile("(?m)^" + name + "[{ ]")
+                        .matcher(metrics)
+                        .find());
+    }
+
+    private static HttpClient createHttpClient(String protocol) throws IOException {
+        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new ByteArrayInputStream(
+                        cluster.getClusterFile().caCertificate().getBytes(StandardCharsets.UTF_8)))
+                .build();
+        return HttpClient.newBuilder()
+                .sslContext(tls.context())
+                .sslParameters(new SSLParameters(null, new String[] {protocol}))
+                .build();
     }
 
     @Test

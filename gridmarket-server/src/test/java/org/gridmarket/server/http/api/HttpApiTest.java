@@ -461,6 +461,9 @@ class HttpApiTest {
         assertThat(api.getText("/metrics", "text/plain"))
                 .containsPattern("gridmarket_shard_entries_total\\{shard=\"1\"} [1-9]")
                 .contains("jvm_memory_used_bytes");
+        assertThat(sumMetric("gridmarket_shard_leader{shard=\"0\"}")).isEqualTo(1);
+        assertThat(sumMetric("gridmarket_supply_remaining_seconds{market=\"gsp\"}"))
+                .isBetween(13.5 * 3600, 14.5 * 3600);
     }
 
     @Test
@@ -529,6 +532,36 @@ class HttpApiTest {
                         .get("unavailableMarkets")
                         .findValuesAsText("marketId"))
                 .containsExactly("south");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 3)
+    void countsCommandsAndCurtailmentOnce() throws InterruptedException {
+        api.post(
+                "/v1/markets",
+                "{'marketId': 'metered', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50}");
+        String device = enrolDevice("metered", "metered");
+        createTokenCaller("{'name': 'metered', 'role': 'aggregator', 'deviceIdPrefixes': ['metered']}")
+                .post(device + "/commands", formatPlace(1, "buy"));
+        waitUntilFilled(device);
+        double earlierWh = sumMetric("gridmarket_curtailed_wh_total");
+        api.post("/v1/markets/metered/limits", "{'importLimitKw': 0, 'exportLimitKw': 50}");
+        waitUntil(() -> api.get(device).at("/orders/0/filledKwh").asDouble() == 0);
+
+        assertThat(sumMetric("gridmarket_curtailed_wh_total") - earlierWh).isEqualTo(30_000);
+        assertThat(sumMetric("gridmarket_token_commands_total{token=\"metered\"}"))
+                .isEqualTo(1);
+        assertThat(sumMetric("gridmarket_http_responses_total{status=\"200\",token=\"metered\"}"))
+                .isEqualTo(1);
+    }
+
+    private static double sumMetric(String series) {
+        return cluster.getClusterFile().nodes().stream()
+                .flatMap(node ->
+                        createCaller(node).getText("/metrics", "text/plain").lines())
+                .filter(line -> line.startsWith(series + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .sum();
     }
 
     private static ApiCaller createCaller(ClusterFile.Node node) {

@@ -1,0 +1,86 @@
+# Alerting rules for a scrape job named gridmarket. See docs/monitoring.md.
+groups:
+  - name: gridmarket
+    rules:
+      - alert: GridmarketNodeDown
+        expr: up{job="gridmarket"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: GridmarketShardHasNoLeader
+        expr: max by (job) (gridmarket_cluster_shards) - sum by (job) (max by (job, shard) (gridmarket_shard_leader)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Shards without a leader: {{ $value }}. Run gridmarket cluster status."}
+
+      - alert: GridmarketControlShardHasNoLeader
+        expr: max by (job) (gridmarket_shard_leader{shard="0"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Tokens, membership and placement cannot change."}
+
+      - alert: GridmarketReplicaWaitsForOperator
+        expr: gridmarket_shard_rejoin_blocked == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a dead peer. See docs/recovery.md."}
+
+      - alert: GridmarketReplicaNotReady
+        expr: gridmarket_shard_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."}
+
+      - alert: GridmarketShardPaused
+        expr: max by (job, shard) (gridmarket_shard_paused) == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} is paused. Run gridmarket cluster resume."}
+
+      - alert: GridmarketSupplyRunningOut
+        expr: min by (job, market) (gridmarket_supply_remaining_seconds) < 6 * 3600
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The supply of {{ $labels.market }} ends within six hours."}
+
+      - alert: GridmarketChangePending
+        expr: max by (job, shard) (gridmarket_shard_pending_markets) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} with a derating that is not in effect: {{ $value }}."}
+
+      - alert: GridmarketMarketCutOff
+        expr: max by (job, shard) (gridmarket_shard_cut_off_markets) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} without signals from their parent: {{ $value }}."}
+
+      - alert: GridmarketCurtailment
+        expr: sum by (job) (increase(gridmarket_curtailments_total[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Firm schedules were curtailed in the last 15 minutes."}
+
+      - alert: GridmarketSlowDecisions
+        expr: histogram_quantile(0.99, rate(gridmarket_batch_latency_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 latency of commands on {{ $labels.instance }} exceeds 100 ms."}
+
+      - alert: GridmarketCommandsRefused
+        expr: sum by (job, token) (rate(gridmarket_token_refused_commands_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Commands of token {{ $labels.token }} are being refused for overload."}
+
+      - alert: GridmarketHttpErrors
+        expr: sum by (job, instance) (rate(gridmarket_http_responses_total{status=~"5.."}[5m]))
+          / sum by (job, instance) (rate(gridmarket_http_responses_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of the HTTP requests to {{ $labels.instance }} fail."}
+
+      - alert: GridmarketCertificateExpiring
+        expr: gridmarket_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."}

@@ -1,0 +1,84 @@
+package org.gridmarket.server.monitoring;
+
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.Quote;
+import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.server.grpc.MovingMarkets;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.ShardReplica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples the markets of the shards that the node leads. Only supply points have series of their own. */
+public record MarketMetrics(ShardHost host) implements MeterBinder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MarketMetrics.class);
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        for (ShardReplica replica : host.listReplicas()) {
+            ShardLeader leader = replica.findLeader();
+            if (leader == null) {
+                continue;
+            }
+            try {
+                addCounts(
+                        Samples.ofShard(registry, replica.getShardId()),
+                        MovingMarkets.queryEachMarket(
+                                leader.getState(), (queries, id) -> sampleMarket(registry, queries, id)));
+            } catch (ReplicationException | StatusRuntimeException exception) {
+                LOGGER.debug(
+                        "Shard {} is reloading or moving a market, and is not sampled",
+                        replica.getShardId(),
+                        exception);
+            }
+        }
+    }
+
+    private static void addCounts(Samples samples, List<MarketOverview> markets) {
+        samples.addGauge("markets", "Markets of the shard", markets.size());
+        samples.addGauge(
+                "cut.off.markets",
+                "Markets whose parent's signals are overdue",
+                countMarkets(markets, MarketOverview::cutOff));
+        samples.addGauge(
+                "pending.markets",
+                "Markets with a change of capacity that is not yet effective",
+                countMarkets(markets, market -> market.changeStatus().isPending()));
+    }
+
+    private static long countMarkets(List<MarketOverview> markets, Predicate<MarketOverview> condition) {
+        return markets.stream().filter(condition).count();
+    }
+
+    private static MarketOverview sampleMarket(MeterRegistry registry, ShardQueries queries, String marketId) {
+        MarketOverview market = queries.getOverview(marketId);
+        if (market.node().parentId() == null) {
+            Samples.of(registry, "market", marketId)
+                    .addGauge(
+                            "supply.remaining.seconds",
+                            "Market time until the first slot without supply",
+                            computeSupplyMillis(queries, marketId) / 1000);
+        }
+        return market;
+    }
+
+    private static long computeSupplyMillis(ShardQueries queries, String rootId) {
+        long endMillis = queries.getMarketMillis();
+        for (Quote.SlotPrice slot :
+                Objects.requireNonNull(queries.findQuote(rootId)).slots()) {
+            if (slot.startMillis() <= endMillis) {
+                endMillis = Math.max(
+                        endMillis, slot.startMillis() + queries.getParameters().getSlotMillis());
+            }
+        }
+        return endMillis - queries.getMarketMillis();
+    }
+}
