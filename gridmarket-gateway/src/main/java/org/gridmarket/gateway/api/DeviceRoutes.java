@@ -21,10 +21,9 @@ final class DeviceRoutes {
 
     private DeviceRoutes() {}
 
-    private record EventPageJson(List<EventJson> events, long lastSequence, String cursor) {
+    private record EventPageJson(List<EventJson> events, long lastSequence) {
         static EventPageJson of(EventPage page, EventCursor cursor) {
-            return new EventPageJson(
-                    page.events().stream().map(EventJson::of).toList(), page.lastSequence(), cursor.toString());
+            return new EventPageJson(page.events().stream().map(EventJson::of).toList(), page.lastSequence());
         }
     }
 
