@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
 
 /** Sends the clients' commands: first the orders that fill the book, then the timed load. */
 final class LoadDriver {
-    private static final int COMMANDS_PER_SECOND_PER_THREAD = 200_000;
+    /** With many clients, most commands wake a client's thread, which takes over 10 µs on a virtual machine. */
+    private static final int COMMANDS_PER_SECOND_PER_THREAD = 25_000;
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** Few clients fill the book at a time, so that their batches are large. */
@@ -49,7 +51,8 @@ final class LoadDriver {
     /** Starts the timed load at the {@link System#nanoTime} {@code startNanos}. The future completes when all is sent. */
     CompletableFuture<Void> start(long startNanos, long peakRate) {
         loads.forEach(load -> load.start(startNanos));
-        long threadCount = peakRate / COMMANDS_PER_SECOND_PER_THREAD + 1;
+        int maxThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        long threadCount = Math.min(peakRate / COMMANDS_PER_SECOND_PER_THREAD + 1, maxThreadCount);
         Map<Long, List<ClientLoad>> loadsByThread = IntStream.range(0, loads.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
