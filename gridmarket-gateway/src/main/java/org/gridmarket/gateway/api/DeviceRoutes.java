@@ -21,9 +21,10 @@ final class DeviceRoutes {
 
     private DeviceRoutes() {}
 
-    private record EventPageJson(List<EventJson> events, long lastSequence) {
+    private record EventPageJson(List<EventJson> events, long lastSequence, String cursor) {
         static EventPageJson of(EventPage page, EventCursor cursor) {
-            return new EventPageJson(page.events().stream().map(EventJson::of).toList(), page.lastSequence());
+            return new EventPageJson(
+                    page.events().stream().map(EventJson::of).toList(), page.lastSequence(), cursor.toString());
         }
     }
 

@@ -30,6 +30,32 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Event"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/commands:
+    post:
+      operationId: submitCommands
+      summary: Submits commands of any devices, and returns a result for each, in order.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CommandBatch"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CommandResults"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: streamFleetEvents
+      summary: Streams all events of the token. A message has a list named events, and the cursor after them as its id.
+      parameters:
+        - {name: after, in: query, description: "start, now or a cursor. Default now.", schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: Overrides after., schema: {type: string}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/devices/{deviceId}/events:
     parameters:
       - {name: deviceId, in: path, required: true, schema: {type: string}}
@@ -39,8 +65,8 @@ paths:
       parameters:
         - name: after
           in: query
-          description: Starts after this event sequence. Default 0.
-          schema: {type: integer, format: int64}
+          description: An event sequence, or the cursor of a page. Default 0.
+          schema: {type: string}
         - name: limit
           in: query
           description: The page size, up to the default of 1000.
@@ -48,7 +74,7 @@ paths:
         - name: Last-Event-ID
           in: header
           description: Overrides after in a stream.
-          schema: {type: integer, format: int64}
+          schema: {type: string}
       responses:
         "200":
           description: Success.
@@ -469,7 +495,7 @@ components:
 
   responses:
     Error:
-      description: 400 and 413 are bad input, 401 and 403 access, 404 unknown, and 429 and 503 retryable.
+      description: 400 and 413 are bad input, 401 and 403 access, 404 unknown, 409 superseded by a later change, 410 expired or lost, and 429 and 503 retryable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -555,10 +581,34 @@ components:
         amountGbp: {type: number}
     EventPage:
       type: object
-      required: [events, lastSequence]
+      required: [events, lastSequence, cursor]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         lastSequence: {type: integer, format: int64, description: "The device's newest event."}
+        cursor: {type: string, description: "The value of after for the next page. It gets 410 if a restore lost its event."}
+    BatchCommand:
+      required: [deviceId, sequence, action, orderId]
+      properties:
+        deviceId: {type: string}
+        feederId: {type: string, description: "Spares the node a search on all shards."}
+      allOf: [{$ref: "#/components/schemas/Command"}]
+    CommandBatch:
+      type: object
+      required: [commands]
+      properties:
+        commands: {type: array, maxItems: 4096, items: {$ref: "#/components/schemas/BatchCommand"}}
+    CommandResult:
+      type: object
+      required: [status]
+      properties:
+        status: {type: integer, description: "The HTTP status that the command would get alone."}
+        decision: {$ref: "#/components/schemas/Event"}
+        failure: {$ref: "#/components/schemas/Error"}
+    CommandResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/CommandResult"}}
     NewDevice:
       type: object
       required: [deviceId, homeId, kind, maxImportKw, maxExportKw]

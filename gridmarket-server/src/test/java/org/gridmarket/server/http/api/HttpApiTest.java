@@ -114,6 +114,29 @@ class HttpApiTest {
     }
 
     @Test
+    void refusesCursorOfReissuedEvent() {
+        String device = enrolDevice("cursor", "north-1");
+        assertThat(api.get(device + "/events").get("cursor").asText()).isEqualTo("0@0");
+        long firstMillis = Instant.parse(api.post(device + "/commands", formatCancel(1))
+                        .get("time")
+                        .asText())
+                .toEpochMilli();
+        String cursor = api.get(device + "/events?after=0@0").get("cursor").asText();
+        assertThat(cursor).isEqualTo("1@" + firstMillis);
+        assertThat(api.get(device + "/events?after=" + cursor).get("cursor").asText())
+                .isEqualTo(cursor);
+        api.call(410, "GET", device + "/events?after=1@" + (firstMillis - 1), "");
+        api.call(400, "GET", device + "/events?after=1@", "");
+
+        JsonNode second = api.post(device + "/commands", formatCancel(2));
+        JsonNode page = api.get(device + "/events?after=" + cursor);
+        assertThat(page.get("events")).containsExactly(second);
+        try (Stream<String> stream = api.openEventStream(device + "/events", cursor)) {
+            assertThat(stream.findFirst()).hasValue("id: " + page.get("cursor").asText());
+        }
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE - 1)
     void reportsPausedNodeAsUnhealthy() throws InterruptedException {
         try (GridClient client = GridClient.create(cluster.getClusterFile())) {
