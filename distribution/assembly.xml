@@ -15,6 +15,10 @@
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../gridmarket-protocol/src/main/protobuf</directory>
+      <outputDirectory>proto</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../distribution/prometheus</directory>
       <outputDirectory>prometheus</outputDirectory>
     </fileSet>

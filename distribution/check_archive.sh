@@ -17,3 +17,4 @@ rm -rf source
 ln -s "unpacked archive/bin/gridmarket" gridmarket
 ./gridmarket --version | grep '^gridmarket [0-9]'
 ./gridmarket demo --duration-seconds 5
+"$project_directory/distribution/check_grpc_example.sh" ./gridmarket "unpacked archive/examples"

@@ -1,26 +1,86 @@
 package org.gridmarket.gateway.api;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.gateway.http.Failures;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
+import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Places, amends and cancels orders. */
 final class CommandRoutes {
+    private static final String BATCH_PATH = "/v1/commands";
+
     private CommandRoutes() {}
+
+    /** The status and the body that one command of a batch would get as a call of its own. */
+    private record ResultJson(
+            int status,
+            @Nullable EventJson decision,
+            @Nullable Object failure) {
+        static ResultJson ofFailure(Throwable cause) {
+            HttpException failure = Failures.translate(cause, BATCH_PATH);
+            return new ResultJson(failure.getStatus(), null, failure.getBody());
+        }
+    }
 
     static void addTo(Gateway gateway) {
         gateway.add(HttpMethod.POST, "/v1/devices/{deviceId}/commands{?feederId}", CommandRoutes::submitCommand);
+        gateway.add(HttpMethod.POST, BATCH_PATH, CommandRoutes::submitBatch);
+    }
+
+    private static CompletableFuture<Response> submitBatch(Request request, GridClient client) {
+        Caller caller = request.requireCaller();
+        if (caller.role() == Role.READ_ONLY) {
+            throw HttpException.permissionDenied("token '" + caller.name() + "' is read-only");
+        }
+        Field list = request.parseJsonBody().asObject("commands").get("commands");
+        List<Field> items = list.asList(item -> item);
+        if (items.size() > WireLimits.MAX_BATCH_COMMANDS) {
+            throw list.reject("expected at most " + WireLimits.MAX_BATCH_COMMANDS + " commands, got " + items.size());
+        }
+        Set<String> unroutedDeviceIds = new HashSet<>();
+        return Futures.gather(items, item -> submitItem(item, client, unroutedDeviceIds))
+                .thenApply(results -> Response.json(Map.of("results", results.values())));
+    }
+
+    /** After a command without a feeder, the device's later ones ignore theirs, so that they cannot overtake it. */
+    private static CompletableFuture<ResultJson> submitItem(
+            Field item, GridClient client, Set<String> unroutedDeviceIds) {
+        try {
+            Command command = RequestBodies.readCommand(
+                    item.get("deviceId").asId(), item.omitMembers("deviceId", "feederId"), Side.BUY);
+            if (command.action() == Action.AMEND && !item.get("side").isPresent()) {
+                throw item.get("side").reject("an amendment in a batch must state it");
+            }
+            String feederId = item.get("feederId").asOptional().map(Field::asId).orElse(null);
+            if (feederId == null) {
+                unroutedDeviceIds.add(command.deviceId());
+            }
+            return sendCommand(client, command, unroutedDeviceIds.contains(command.deviceId()) ? null : feederId)
+                    .thenApply(result -> new ResultJson(HttpStatus.OK_200, getDecision(command, result), null))
+                    .exceptionally(ResultJson::ofFailure);
+        } catch (HttpException | InvalidInputException exception) {
+            return CompletableFuture.completedFuture(ResultJson.ofFailure(exception));
+        }
     }
 
     private static CompletableFuture<Response> submitCommand(Request request, GridClient client) {
@@ -35,7 +95,7 @@ final class CommandRoutes {
                 command.action() == Action.AMEND && !body.get("side").isPresent()
                         ? amendOnSameSide(client, command, RequestBodies.readCommand(deviceId, body, Side.SELL))
                         : sendCommand(client, command, feederId);
-        return result.thenApply(outcome -> respond(command, outcome));
+        return result.thenApply(outcome -> Response.json(getDecision(command, outcome)));
     }
 
     /** Without {@code feederId}, the client asks every shard for a device that is not in its cache. */
@@ -65,9 +125,9 @@ final class CommandRoutes {
         });
     }
 
-    private static Response respond(Command command, CommandResult result) {
+    private static EventJson getDecision(Command command, CommandResult result) {
         if (result instanceof CommandResult.Decided decided) {
-            return Response.json(EventJson.of(decided.event()));
+            return EventJson.of(decided.event());
         }
         if (result instanceof CommandResult.Gap gap) {
             String message = "sequence " + command.sequence() + " skips a number; expected " + gap.expectedSequence();

@@ -9,7 +9,6 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.view.DeviceDetail;
-import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
@@ -44,14 +43,9 @@ final class DeviceRoutes {
 
     private static CompletableFuture<Response> listEvents(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
-        Field after = request.getQueryParameter("after");
-        EventCursor cursor = EventCursor.read(after);
+        EventCursor cursor = EventCursor.read(request.getQueryParameter("after"));
         if (request.accepts(Response.EVENT_STREAM_TYPE)) {
-            // A reconnecting browser repeats the URL, so the header takes precedence.
-            return EventStream.open(
-                    client.getQueries(),
-                    deviceId,
-                    request.getHeader("Last-Event-ID").asOptional().orElse(after));
+            return EventStream.open(client.getQueries(), deviceId, EventStream.readCursorField(request));
         }
         int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
         return cursor.readPage(client.getQueries(), deviceId, limit)

@@ -9,6 +9,7 @@ import org.gridmarket.client.Queries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Json;
+import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 
 /**
@@ -32,6 +33,11 @@ final class EventStream implements Response.StreamedBody {
         this.deviceId = deviceId;
         this.hasCursorIds = EventCursor.hasTime(after);
         this.cursor = EventCursor.read(after);
+    }
+
+    /** A reconnecting browser repeats the URL, so the header takes precedence. */
+    static Field readCursorField(Request request) {
+        return request.getHeader("Last-Event-ID").asOptional().orElse(request.getQueryParameter("after"));
     }
 
     /** Reads once before responding, so that a bad token, device or cursor gets its status code. */

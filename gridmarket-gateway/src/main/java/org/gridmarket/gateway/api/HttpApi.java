@@ -22,6 +22,7 @@ public final class HttpApi {
     public static void addGatewayRoutes(Gateway gateway) {
         CommandRoutes.addTo(gateway);
         DeviceRoutes.addTo(gateway);
+        FleetEventRoutes.addTo(gateway);
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);

@@ -10,12 +10,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Maps the failures of handlers to status codes. */
-final class Failures {
+public final class Failures {
     private static final Logger LOGGER = LoggerFactory.getLogger(Failures.class);
 
     private Failures() {}
 
     static HttpException translate(Throwable failure, String path, HttpLimits limits) {
+        if (Futures.unwrap(failure) instanceof TimeoutException) {
+            return HttpException.unavailable(
+                    "request timed out after " + limits.handlerTimeout().toMillis() + " ms");
+        }
+        return translate(failure, path);
+    }
+
+    /** Returns the response to {@code failure}, and logs an unexpected one with {@code path}. */
+    public static HttpException translate(Throwable failure, String path) {
         Throwable cause = Futures.unwrap(failure);
         String message = String.valueOf(cause.getMessage());
         if (cause instanceof HttpException exception) {
@@ -23,10 +32,6 @@ final class Failures {
         }
         if (cause instanceof InvalidInputException) {
             return HttpException.invalidInput(message);
-        }
-        if (cause instanceof TimeoutException) {
-            return HttpException.unavailable(
-                    "request timed out after " + limits.handlerTimeout().toMillis() + " ms");
         }
         if (cause instanceof RejectedExecutionException) {
             return HttpException.unavailable("node is shutting down");

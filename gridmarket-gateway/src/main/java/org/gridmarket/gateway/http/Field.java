@@ -2,6 +2,7 @@ package org.gridmarket.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -71,6 +72,12 @@ public final class Field {
             }
         }
         return this;
+    }
+
+    /** Returns this object without the members {@code memberNames}. */
+    public Field omitMembers(String... memberNames) {
+        require(value.isObject(), "expected an object");
+        return new Field(name, ((ObjectNode) value).deepCopy().remove(List.of(memberNames)));
     }
 
     public <T> List<T> asList(Function<Field, T> conversion) {

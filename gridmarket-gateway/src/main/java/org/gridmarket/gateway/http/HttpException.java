@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.http;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.eclipse.jetty.http.HttpStatus;
@@ -73,6 +74,10 @@ public final class HttpException extends RuntimeException {
 
     public String getCode() {
         return String.valueOf(body.get("error"));
+    }
+
+    public Map<String, Object> getBody() {
+        return Collections.unmodifiableMap(body);
     }
 
     Response toResponse() {

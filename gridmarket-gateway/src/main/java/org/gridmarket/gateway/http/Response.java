@@ -39,6 +39,9 @@ public record Response(int status, Map<String, String> headers, Body body) {
          * @param worker runs tasks on the server's threads; it rejects tasks once the connection has closed
          */
         CompletableFuture<Optional<String>> readChunk(Executor worker);
+
+        /** Called once, however the response ends. */
+        default void close() {}
     }
 
     /** Returns status 200 with {@code value} encoded by {@link Json#encode}. */

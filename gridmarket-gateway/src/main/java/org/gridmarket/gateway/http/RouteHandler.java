@@ -74,6 +74,7 @@ final class RouteHandler extends Handler.Abstract {
         private final DisconnectionDetector disconnection;
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
+        private CompletableFuture<Response> handlerResponse = new CompletableFuture<>();
         private int bodyBytes;
 
         Exchange(org.eclipse.jetty.server.Request request, org.eclipse.jetty.server.Response output) {
@@ -96,11 +97,19 @@ final class RouteHandler extends Handler.Abstract {
                         metrics.recordResponse(caller, response.status(), NanoTime.since(getBeginNanoTime()));
                         return ResponseWriter.write(response, output, this::reserveMemory);
                     })
-                    .whenComplete((written, failure) -> {
-                        if (reservation != null) {
-                            reservation.release();
-                        }
-                    });
+                    .whenComplete((written, failure) -> releaseResources());
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // A handler that failed has no body to close.
+        private void releaseResources() {
+            if (reservation != null) {
+                reservation.release();
+            }
+            handlerResponse.thenAccept(response -> {
+                if (response.body() instanceof Response.StreamedBody body) {
+                    body.close();
+                }
+            });
         }
 
         /** Applies the size limit and the memory quota to the body as it arrives. */
@@ -143,11 +152,10 @@ final class RouteHandler extends Handler.Abstract {
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
             ChangeOrigin origin = new ChangeOrigin(arrivalNanos, disconnection::isAbandoned);
+            handlerResponse =
+                    route.handler().handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin));
             // The copy keeps the timeout from failing a future that the handler shares between requests.
-            return route.handler()
-                    .handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin))
-                    .copy()
-                    .orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS);
+            return handlerResponse.copy().orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS);
         }
 
         /** Encodes the response and counts it against the quotas, while a refusal can still set the status. */

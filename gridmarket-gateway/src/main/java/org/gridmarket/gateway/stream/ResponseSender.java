@@ -4,17 +4,14 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandResult;
-import org.gridmarket.client.EventBatchListener;
 import org.gridmarket.client.EventSelection;
-import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.QuoteSubscription;
 import org.gridmarket.client.Subscription;
@@ -48,7 +45,7 @@ final class ResponseSender {
     private final Executor executor;
     private final ResponseBuffer buffer = new ResponseBuffer();
     private final Set<Batch> batches = new HashSet<>();
-    private @Nullable Feed feed;
+    private @Nullable EventFeed feed;
     private @Nullable QuoteSubscription quotes;
     private long quoteByteCount;
     private long countedByteCount;
@@ -98,7 +95,7 @@ final class ResponseSender {
         if (feed != null) {
             throw new InvalidInputException("the stream already has an event_cursor");
         }
-        feed = new Feed(EventSelection.fromCursor(cursor));
+        feed = new EventFeed(client, EventSelection.fromCursor(cursor), this, this::addEvents, this::watchSubscription);
     }
 
     synchronized void subscribeQuotes(List<String> marketIds) {
@@ -158,8 +155,8 @@ final class ResponseSender {
             } else if (readingPaused) {
                 requestNextMessage();
             }
-            if (!ended && feed != null && feed.paused && call.isReady()) {
-                feed = new Feed(EventSelection.fromCursor(feed.formatCursor()));
+            if (!ended && feed != null && call.isReady()) {
+                feed.resume();
             }
         }
         countBytes();
@@ -184,7 +181,7 @@ final class ResponseSender {
         ended = true;
         countBytes();
         if (feed != null) {
-            feed.subscription.close();
+            feed.pause();
         }
         if (quotes != null) {
             quotes.close();
@@ -242,36 +239,12 @@ final class ResponseSender {
         return subscription;
     }
 
-    /** One run of the event subscription. Its positions are those after the buffered events. */
-    private final class Feed implements EventBatchListener {
-
-        private final Map<Integer, Long> positionsByShardId;
-        private final EventSubscription subscription;
-        private boolean paused;
-
-        Feed(EventSelection selection) {
-            positionsByShardId = new TreeMap<>(selection.positionsByShardId());
-            subscription = watchSubscription(client.subscribeEventBatches(selection, this));
-        }
-
-        String formatCursor() {
-            return subscription.formatCursor(positionsByShardId);
-        }
-
-        @Override
-        public void onEvents(int shardId, List<DecodedEvent> events, long watermark) {
-            synchronized (ResponseSender.this) {
-                if (!paused && !ended) {
-                    buffer.addEvents(shardId, events, watermark);
-                    positionsByShardId.merge(shardId, watermark, Math::max);
-                    if (isFull()) {
-                        paused = true;
-                        subscription.close();
-                    } else if (buffer.getByteCount() > READY_THRESHOLD_BYTES) {
-                        scheduleFlush();
-                    }
-                }
-            }
+    private synchronized void addEvents(int shardId, List<DecodedEvent> events, long watermark) {
+        buffer.addEvents(shardId, events, watermark);
+        if (ended || isFull()) {
+            Objects.requireNonNull(feed).pause();
+        } else if (buffer.getByteCount() > READY_THRESHOLD_BYTES) {
+            scheduleFlush();
         }
     }
 }

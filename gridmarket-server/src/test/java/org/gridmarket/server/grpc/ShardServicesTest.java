@@ -129,8 +129,14 @@ class ShardServicesTest {
                 .containsExactly(701L, 702L, 703L);
         assertThat(client.listEvents("far-1", 1499, 10)).hasSize(1);
         assertThat(client.listEvents("far-1", 1500, 10)).isEmpty();
-        assertFails(Status.Code.OUT_OF_RANGE, () -> TradingServiceGrpc.newBlockingStub(connect(VIEWER))
-                .listDeviceEvents(ListDeviceEventsRequest.newBuilder().setShardId(FAR_SHARD).setDeviceId("far-1").setAfterSequence(1501).build()));
+        assertFails(
+                Status.Code.OUT_OF_RANGE,
+                () -> TradingServiceGrpc.newBlockingStub(connect(VIEWER))
+                        .listDeviceEvents(ListDeviceEventsRequest.newBuilder()
+                                .setShardId(FAR_SHARD)
+                                .setDeviceId("far-1")
+                                .setAfterSequence(1501)
+                                .build()));
         assertThat(client.submit(commands).getUndecidedList())
                 .extracting(repeat ->
                         DecodedEvent.decode(repeat.getRepeatedDecision()).getCommand())

@@ -121,7 +121,7 @@ class SecureClusterTest {
                             "Bearer " + cluster.getClusterFile().operatorToken())
                     .build();
             // A node has series of its responses from the second one on.
-client.send(scrape, BodyHandlers.discarding());
+            client.send(scrape, BodyHandlers.discarding());
             metrics.append(client.send(scrape, BodyHandlers.ofString()).body());
         }
         String rules = Files.readString(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
@@ -304,6 +307,91 @@ class HttpApiTest {
         caller.call(403, "POST", "/v1/devices/ev-1/commands", formatCancel(1));
         caller.call(403, "DELETE", "/v1/devices/ev-1", "");
         caller.call(403, "POST", "/v1/tokens", "{'name': 'other', 'role': 'operator'}");
+    }
+
+    @Test
+    void answersEachCommandOfBatch() {
+        enrolDevice("batch-north", "north-1");
+        enrolDevice("batch-south", "south-1");
+        ApiCaller caller = createTokenCaller("{'name': 'batch', 'role': 'aggregator', 'deviceIdPrefixes': ['batch-']}");
+        String batch = formatBatch(Stream.of(
+                addDevice("batch-north", formatPlace(1, "buy")),
+                addDevice("batch-north', 'feederId': 'north-1", formatCancel(2)),
+                addDevice("batch-south', 'feederId': 'south-1", formatCancel(1)),
+                addDevice("batch-south", formatCancel(3)),
+                addDevice("batch-south", formatAmend(2)),
+                addDevice("batch-absent", formatCancel(1)),
+                addDevice("ev-1', 'feederId': 'north-1", formatCancel(1))));
+        JsonNode results = caller.post("/v1/commands", batch).get("results");
+
+        assertThat(results)
+                .map(result -> result.get("status").asInt())
+                .containsExactly(200, 200, 200, 429, 400, 404, 403);
+        assertThat(results.findValuesAsText("type")).containsExactly("accepted", "cancelled", "refused");
+        assertThat(results.at("/4/failure/field").asText()).isEqualTo("commands[4].side");
+        assertThat(caller.post("/v1/commands", batch).get("results")).isEqualTo(results);
+        caller.call(
+                400,
+                "POST",
+                "/v1/commands",
+                formatBatch(Stream.generate(() -> "{}").limit(4097)));
+    }
+
+    /** The backlog exceeds a message and the stream's queue, so batches are split and the subscription pauses. */
+    @Test
+    void resumesFleetStreamOnAnotherNode() {
+        enrolDevice("fleet-north", "north-1");
+        enrolDevice("fleet-south", "south-1");
+        ApiCaller caller = createTokenCaller("{'name': 'fleet', 'role': 'aggregator', 'deviceIdPrefixes': ['fleet-']}");
+        List<Integer> sequences = IntStream.rangeClosed(1, 2500).boxed().toList();
+        for (String device : List.of("fleet-north', 'feederId': 'north-1", "fleet-south', 'feederId': 'south-1")) {
+            caller.post(
+                    "/v1/commands",
+                    formatBatch(sequences.stream().map(sequence -> addDevice(device, formatCancel(sequence)))));
+        }
+        ListMultimap<String, Integer> received = ArrayListMultimap.create();
+        String cursor = "start";
+        try (Stream<String> stream = caller.openEventStream("/v1/events", cursor)) {
+            for (Iterator<String> lines = stream.iterator(); received.isEmpty(); ) {
+                cursor = readFleetMessage(lines, received);
+            }
+        }
+        ApiCaller otherNode =
+                createCaller(cluster.getClusterFile().nodes().get(1)).withToken(caller.token());
+        try (Stream<String> stream = otherNode.openEventStream("/v1/events", cursor)) {
+            Iterator<String> lines = stream.iterator();
+            while (received.size() < 2 * sequences.size()) {
+                readFleetMessage(lines, received);
+            }
+            assertThat(received.asMap()).isEqualTo(Map.of("fleet-north", sequences, "fleet-south", sequences));
+            received.clear();
+            caller.post("/v1/devices/fleet-north/commands", formatCancel(2501));
+            while (received.isEmpty()) {
+                readFleetMessage(lines, received);
+            }
+            assertThat(received.values()).containsExactly(2501);
+            api.call(200, "DELETE", "/v1/tokens/fleet", "");
+            assertThatThrownBy(() -> lines.forEachRemaining(line -> {})).isInstanceOf(UncheckedIOException.class);
+        }
+        api.call(400, "GET", "/v1/events?after=yesterday", "");
+        api.call(410, "GET", "/v1/events?after=start-1.zzzzzzzzzzzz", "");
+    }
+
+    private static String readFleetMessage(Iterator<String> lines, ListMultimap<String, Integer> sequencesByDevice) {
+        String cursor = lines.next().substring("id: ".length());
+        Json.parse(lines.next().substring("data: ".length()).getBytes(StandardCharsets.UTF_8))
+                .get("events")
+                .forEach(event -> sequencesByDevice.put(
+                        event.get("deviceId").asText(), event.get("sequence").asInt()));
+        return cursor;
+    }
+
+    private static String addDevice(String deviceId, String command) {
+        return "{'deviceId': '" + deviceId + "', " + command.substring(1);
+    }
+
+    private static String formatBatch(Stream<String> commands) {
+        return commands.collect(Collectors.joining(",", "{'commands': [", "]}"));
     }
 
     @Test

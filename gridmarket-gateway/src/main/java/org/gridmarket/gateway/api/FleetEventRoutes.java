@@ -1,0 +1,63 @@
+package org.gridmarket.gateway.api;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpMethod;
+import org.eclipse.jetty.http.HttpStatus;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.gateway.http.Response;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
+
+/** Opens fleet-wide event streams. Each subscribes to every shard, so their limits are lower than those of other streams. */
+final class FleetEventRoutes {
+    private static final int MAX_STREAMS_PER_TOKEN = 16;
+    private static final int MAX_STREAMS_PER_ROLE = 256;
+
+    /** After this long the stream starts without the shards that have no leader. */
+    private static final long OPENING_TIMEOUT_MILLIS = 3000;
+
+    private final CallerCounter streamCounts = new CallerCounter(MAX_STREAMS_PER_TOKEN, MAX_STREAMS_PER_ROLE);
+
+    private FleetEventRoutes() {}
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.GET, "/v1/events{?after}", new FleetEventRoutes()::streamEvents);
+    }
+
+    private CompletableFuture<Response> streamEvents(Request request, GridClient client) {
+        Field cursor = EventStream.readCursorField(request);
+        EventSelection selection =
+                cursor.validate(() -> EventSelection.fromCursor(cursor.isPresent() ? cursor.asText() : "now"));
+        return client.getQueries()
+                .getRoutingTable()
+                .thenCompose(table -> openStream(
+                        request.requireCaller(),
+                        client,
+                        selection,
+                        table.shards().keySet()));
+    }
+
+    private CompletableFuture<Response> openStream(
+            Caller caller, GridClient client, EventSelection selection, Set<Integer> shardIds) {
+        if (!streamCounts.tryAdd(caller, 1)) {
+            String message = "token '" + caller.name() + "' or its role has too many fleet streams on this node";
+            throw new HttpException(HttpStatus.TOO_MANY_REQUESTS_429, "too_many_streams", message);
+        }
+        FleetEventStream stream = new FleetEventStream(client, selection, shardIds, () -> streamCounts.add(caller, -1));
+        return stream.awaitOpening()
+                .completeOnTimeout(null, OPENING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((opened, failure) -> {
+                    if (failure != null) {
+                        stream.close();
+                    }
+                })
+                .thenApply(opened -> Response.eventStream(stream));
+    }
+}
