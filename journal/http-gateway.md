@@ -82,3 +82,10 @@ confirmed. Batching was suspected too, but an idle stream does not wait, and a l
 
 A lookup still grows with the number of shards. A Bloom filter for each shard would end that. It was not built, because the gateway has only its callers'
 tokens, and a filter would tell an aggregator which other devices exist.
+
+## The fleet stream
+
+A cursor has a position for each shard: about 130 bytes with 12 shards and 12 kB with 1,000. As the `id` of every event it could
+outweigh the event. As the `id` of every thousandth, a reconnecting client would repeat events. A message therefore holds up to
+1,000 events and one cursor, and Server-Sent Events deliver a message whole or not at all. A slow reader pauses the
+subscription at 2,048 queued events, through the class that the gRPC gateway uses.

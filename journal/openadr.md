@@ -40,3 +40,6 @@ A resource has a price event and a limit event in one program, over the same hou
 | The limit event has priority 0 and repeats the prices: chosen | Both survive. Ids, filters and the price event are unchanged |
 
 The limit event grows from a few intervals to one for each open slot, 72 at most by default.
+
+ElaadNL's `openadr3-client` (334619c) authenticated against a running cluster and parsed its program, VEN, resources and both
+events, with priorities 1 and 0 and all four payloads in the limit event. openleadr-rs itself was read, not run.
