@@ -97,7 +97,7 @@ BUGS = {
         ("MONEY",),
     ),
     "fairness-history-not-in-snapshots": PlantedBug(
-        "core.fairness.ShortfallHistory",
+        "core.policy.HomeAccounts",
         r"homes\.transfer\(codec\)",
         r"""\g<0>;
         for (int row = 0; codec.isReading() && row < homes.getRowCount(); row++) {

@@ -18,6 +18,11 @@ public final class IntegerMath {
         return (int) clamp(value, -Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
+    /** Returns {@code part / total} in parts per million, or 0 unless {@code part} is positive. */
+    public static int toSharePpm(long part, long total) {
+        return part <= 0 ? 0 : (int) scale(part, PPM, total);
+    }
+
     public static boolean sumOverflows(long first, long second) {
         long sum = first + second;
         return ((first ^ sum) & (second ^ sum)) < 0;

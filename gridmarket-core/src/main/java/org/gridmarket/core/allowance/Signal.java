@@ -54,10 +54,7 @@ public final class Signal {
         /** By direction, typical daily demand as a share of a day's headroom. */
         public static final int PRESSURE_PERMILLE = 1;
 
-        /** By group, the mean shortfall behind an ancestor that has rationed lately. */
-        public static final int SHORTFALL_PPM = PRESSURE_PERMILLE + 2;
-
-        public static final int LENGTH = SHORTFALL_PPM + Summary.Header.GROUP_COUNT;
+        public static final int LENGTH = PRESSURE_PERMILLE + 2;
 
         private Header() {}
     }

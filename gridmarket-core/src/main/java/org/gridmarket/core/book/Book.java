@@ -4,23 +4,20 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.fairness.CancelExemptions;
-import org.gridmarket.core.fairness.DemandCap;
-import org.gridmarket.core.fairness.Rationing;
-import org.gridmarket.core.fairness.ShortageMemory;
-import org.gridmarket.core.fairness.ShortfallHistory;
-import org.gridmarket.core.fairness.Withdrawals;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.UnsettledOrderIds;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one feeder's market. The other classes of this package each apply one group of rules to it. */
 final class Book {
@@ -33,12 +30,7 @@ final class Book {
     final DeviceTable devices = new DeviceTable();
     final OrderTable orders = new OrderTable();
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
-    final ShortfallHistory history = new ShortfallHistory();
-    final ShortageMemory shortages;
-    final DemandCap demandCap;
-    final Rationing rationing;
-    final Withdrawals withdrawals;
-    final CancelExemptions cancelExemptions;
+    final AllocationPolicy policy;
     final Positions positions;
     final Ledger ledger;
     final MarketMaker maker;
@@ -55,7 +47,15 @@ final class Book {
     final ScanTimer curveTimer;
     final ScanTimer queueTimer;
 
-    Book(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
+    /** Null unless a home or a device has many orders. */
+    private @Nullable BookingCache cache;
+
+    Book(
+            List<String> pathIds,
+            Boundary boundary,
+            QuoteHistory quotes,
+            Workspace workspace,
+            AllocationPolicy.Factory policyFactory) {
         this.quotes = quotes;
         this.boundary = boundary;
         this.workspace = workspace;
@@ -63,15 +63,11 @@ final class Book {
         horizon = boundary.getHorizon();
         curveTimer = new ScanTimer(horizon.getClock(), workspace.curveBudget);
         queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
-        shortages = new ShortageMemory(horizon, devices);
-        demandCap = new DemandCap(horizon.getRules(), orders);
-        rationing = new Rationing(boundary, orders, history, shortages, demandCap);
-        withdrawals = new Withdrawals(horizon, orders, history, demandCap);
-        cancelExemptions = new CancelExemptions(devices, orders, rationing);
+        policy = policyFactory.createPolicy(boundary, devices, orders);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
         maker = new MarketMaker(boundary, ledger);
-        offers = new Offers(boundary, maker, quotes, positions, orders, queueTimer);
+        offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -92,6 +88,36 @@ final class Book {
     boolean coversRestOfSlot(int order, int slot) {
         return orders.getEarliestStart(order) <= Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond())
                 && orders.getDeadline(order) >= horizon.getEndSecond(slot);
+    }
+
+    /** Returns the length of the part of {@code slot} that lies in the order's window. */
+    long getCoveredSeconds(int order, int slot) {
+        return Math.max(
+                0,
+                Math.min(orders.getDeadline(order), horizon.getEndSecond(slot))
+                        - Math.max(orders.getEarliestStart(order), horizon.getStartSecond(slot)));
+    }
+
+    boolean yieldsPartSlot(int order, int row) {
+        return getCoveredSeconds(order, Horizon.toSlot(row)) < horizon.getSlotSeconds()
+                && policy.yieldsPartSlot(order, row, maker.getRentLevel(row) == RentLadder.TOP_LEVEL);
+    }
+
+    /** Must precede any change to {@code order}. With {@link OrderTable#NONE}, it must precede the addition of an order. */
+    void excludeFromCache(int order) {
+        if (cache != null && cache.slotStartSecond != horizon.getStartSecond(0)) {
+            cache = null;
+        } else if (cache != null) {
+            cache.excludeOrder(this, order);
+        }
+    }
+
+    /** {@code excludedOrder} must be the last argument of {@link #excludeFromCache}. */
+    BookingCache getOrCreateCache(int excludedOrder) {
+        if (cache == null) {
+            cache = new BookingCache(horizon.getStartSecond(0), excludedOrder);
+        }
+        return cache;
     }
 
     OrderStatus getStatus(int order) {
@@ -142,9 +168,9 @@ final class Book {
         workspace.prefetchedSum += boundary.prefetchSlot(slot) + ledger.prefetchSlot(slot);
     }
 
-    /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each home's list. */
+    /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each device's list. */
     void prefetchOrders() {
-        workspace.prefetchedSum += orders.prefetchAll() + history.prefetchAll() + demandCap.prefetchAll();
+        workspace.prefetchedSum += orders.prefetchAll() + policy.prefetchAll();
     }
 
     void prefetchOrdersAndSchedules() {
@@ -154,13 +180,9 @@ final class Book {
 
     void transfer(Codec codec) {
         devices.transfer(codec);
-        orders.transfer(codec);
+        orders.transfer(codec, devices);
         unsettledIds.transfer(codec);
-        history.transfer(codec);
-        cancelExemptions.transfer(codec);
-        shortages.transfer(codec);
-        demandCap.transfer(codec);
-        rationing.transfer(codec);
+        policy.transfer(codec);
         ledger.transfer(codec);
 
         offers.transfer(codec);
@@ -184,7 +206,6 @@ final class Book {
                 boundary.getLink(),
                 horizon,
                 quotes,
-                rationing,
                 positions,
                 maker,
                 changedRows,
@@ -194,9 +215,7 @@ final class Book {
                 queueChanges);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);
-        history.collectHotObjects(objects);
-        shortages.collectHotObjects(objects);
-        demandCap.collectHotObjects(objects);
+        policy.collectHotObjects(objects);
         ledger.collectHotObjects(objects);
         offers.collectHotObjects(objects);
         queueChanges[0].collectHotObjects(objects);

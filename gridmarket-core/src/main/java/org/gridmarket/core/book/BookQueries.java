@@ -1,14 +1,14 @@
 package org.gridmarket.core.book;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fairness.Rationing;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.DeviceDetail;
@@ -31,15 +31,12 @@ public final class BookQueries {
 
     public DeviceDetail describeDevice(int device) {
         DeviceTable devices = book.devices;
-        List<DeviceDetail.Order> liveOrders = new ArrayList<>();
-        for (int order = orders.getFirstOfHome(devices.getHome(device));
-                order != OrderTable.NONE;
-                order = orders.getNextOfHome(order)) {
-            if (orders.getDevice(order) == device) {
-                liveOrders.add(describeOrder(order));
-            }
-        }
-        Collections.reverse(liveOrders);
+        List<DeviceDetail.Order> liveOrders = IntStream.iterate(
+                        orders.getFirstOfDevice(device), order -> order != OrderTable.NONE, orders::getNextOfDevice)
+                .boxed()
+                .sorted((left, right) -> Integer.signum(orders.getArrivalStamp(left) - orders.getArrivalStamp(right)))
+                .map(this::describeOrder)
+                .toList();
         return new DeviceDetail(
                 devices.getAttributes(device, book.feederId),
                 devices.isRemoved(device),
@@ -66,69 +63,49 @@ public final class BookQueries {
     }
 
     public @Nullable Explanation findExplanation(int device, String orderId) {
-        int order = orders.find(device, book.devices.getHome(device), orderId);
+        int order = orders.find(device, orderId);
         if (order == OrderTable.NONE) {
             return null;
         }
-        Rationing rationing = book.rationing;
-        int rank = rationing.computeRank(order);
+        AllocationPolicy.Ranker ranker = book.policy.createRanker();
+        int rank = ranker.computeRank(order);
         long queuedAheadCount = IntStream.range(0, orders.getRowCount())
                 .filter(other -> orders.isQueued(other)
                         && orders.getSide(other) == orders.getSide(order)
-                        && rationing.computeRank(other) > rank)
+                        && ranker.computeRank(other) > rank)
                 .count();
+        long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
+        boolean deferred = orders.isQueued(order) && orders.getFilledWh(order) >= advanceLimitWh;
+        SlotEvaluator evaluator = new SlotEvaluator(book);
+        evaluator.loadOrder(order, Command.NO_QUOTE, false);
         List<Explanation.Slot> slots = IntStream.range(book.getFirstSlot(order), book.getEndSlot(order))
-                .mapToObj(slot -> explainSlot(order, slot))
+                .mapToObj(slot -> explainSlot(order, slot, evaluator.evaluateSlot(slot, deferred)))
                 .toList();
         return new Explanation(
                 book.feederId,
                 describeOrder(order),
                 rank,
                 (int) queuedAheadCount,
-                rationing.computeHomeShortfallPpm(order),
-                rationing.getLevelShortfallPpm(order),
-                book.rationing.computeAdvanceLimitWh(order),
-                book.demandCap.computeCountedWh(order),
+                book.policy.computeHomeShortfallPpm(order),
+                book.policy.getLevelShortfallPpm(order),
+                advanceLimitWh,
+                book.policy.computeCountedWh(order),
                 slots);
     }
 
-    private Explanation.Slot explainSlot(int order, int slot) {
+    private Explanation.Slot explainSlot(int order, int slot, Explanation.Constraint constraint) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int bookedWatts = book.readSchedule(order)
                 .getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
         boolean binding = book.boundary.isOpen(row)
                 && (book.maker.getQuotedRent(row) > 0 || !book.offers.isOpenTo(row, orders.getLevel(order)));
+        boolean atMaxPower = book.boundary.isOpen(row) && bookedWatts >= book.workspace.homeBookings.getMaxWatts(slot);
         return new Explanation.Slot(
                 book.horizon.getStartMillis(slot),
                 bookedWatts,
                 book.quotes.findLatestPrice(slot),
-                findConstraint(order, row, bookedWatts),
+                atMaxPower ? Explanation.Constraint.MAX_POWER : constraint,
                 binding ? pathIds.get(book.maker.getBindingDepth(row)) : null);
-    }
-
-    private Explanation.Constraint findConstraint(int order, int row, int bookedWatts) {
-        int slot = Horizon.toSlot(row);
-        HomeBookings homeBookings = book.workspace.homeBookings;
-        homeBookings.load(book, order);
-        if (!book.boundary.isOpen(row)) {
-            return Explanation.Constraint.NOT_OPEN;
-        }
-        if (bookedWatts >= homeBookings.getMaxWatts(slot)) {
-            return Explanation.Constraint.MAX_POWER;
-        }
-        if (book.positions.getWatts(row) >= book.boundary.getTradingLimit(row)) {
-            return Explanation.Constraint.NO_HEADROOM;
-        }
-        if (!book.offers.isOpenTo(row, orders.getLevel(order))) {
-            return Explanation.Constraint.HOLDBACK;
-        }
-        if (Math.max(book.offers.getCost(row), homeBookings.getCostFloor(slot)) > orders.getMaxCost(order)) {
-            return Explanation.Constraint.LIMIT_PRICE;
-        }
-        boolean deferred = orders.isQueued(order)
-                && book.offers.isLimitedByAdvanceShare(row)
-                && orders.getFilledWh(order) >= book.rationing.computeAdvanceLimitWh(order);
-        return deferred ? Explanation.Constraint.ADVANCE_SHARE : Explanation.Constraint.NONE;
     }
 
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {

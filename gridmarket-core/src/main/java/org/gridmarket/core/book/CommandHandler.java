@@ -7,11 +7,12 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
-import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a device's command, and emits the decision as one event. */
 final class CommandHandler {
+    private static final long UNFILLABLE = -1;
+
     private final Book book;
     private final OrderTable orders;
     private final Trader trader;
@@ -30,26 +31,38 @@ final class CommandHandler {
 
     void decide(int device, Command command) {
         book.devices.consumeCommandSequence(device);
-        int order = orders.find(device, book.devices.getHome(device), command.orderId());
-        OrderTerms terms = command.terms();
+        int order = orders.find(device, command.orderId());
         RefusalReason refusal = findRefusal(device, order, command);
-        if (refusal == null && terms != null) {
-            if (order == OrderTable.NONE) {
-                order = orders.add(device, book.devices.getHome(device), command.orderId(), terms.side());
-            }
-            if (command.quoteVersion() != Command.NO_QUOTE && !canFillWhole(order, terms, command.quoteVersion())) {
-                refusal = RefusalReason.QUOTE_UNFILLABLE;
-                if (command.action() == Action.PLACE) {
-                    orders.remove(order);
-                }
-            }
+        if (refusal != null) {
+            refuse(device, command, refusal);
+            return;
         }
-        if (refusal == null) {
-            accept(order, command);
-        } else {
-            book.workspace.event.setRefusal(command.orderId(), refusal);
-            book.workspace.event.emit(book, device, EventType.REFUSED, command);
+        OrderTerms terms = command.terms();
+        if (terms != null && order == OrderTable.NONE) {
+            book.excludeFromCache(OrderTable.NONE);
+            order = orders.add(
+                    device,
+                    book.devices.getHome(device),
+                    command.orderId(),
+                    terms.side(),
+                    book.horizon.getClock().getMarketMillis());
         }
+        long quotedAdvanceLimitWh = terms == null || command.quoteVersion() == Command.NO_QUOTE
+                ? 0
+                : checkQuote(order, terms, command.quoteVersion());
+        if (quotedAdvanceLimitWh != UNFILLABLE) {
+            accept(order, command, quotedAdvanceLimitWh);
+            return;
+        }
+        if (command.action() == Action.PLACE) {
+            orders.remove(order);
+        }
+        refuse(device, command, RefusalReason.QUOTE_UNFILLABLE);
+    }
+
+    private void refuse(int device, Command command, RefusalReason reason) {
+        book.workspace.event.setRefusal(command.orderId(), reason);
+        book.workspace.event.emit(book, device, EventType.REFUSED, command);
     }
 
     private @Nullable RefusalReason findRefusal(int device, int order, Command command) {
@@ -80,21 +93,28 @@ final class CommandHandler {
         if (book.devices.getRatingWatts(device, terms.side().getDirection()) == 0) {
             return RefusalReason.DIRECTION_UNSUPPORTED;
         }
-        int orderCount = orders.countOfDevice(device, book.devices.getHome(device));
+        int orderCount = orders.countOfDevice(device);
         return orderCount < book.horizon.getRules().get(Parameter.MAX_ORDERS_PER_DEVICE)
                 ? null
                 : RefusalReason.TOO_MANY_ORDERS;
     }
 
-    /** Tries {@code terms} on the order without trading, and leaves the order as it was. */
-    private boolean canFillWhole(int order, OrderTerms terms, long quoteVersion) {
+    /**
+     * Tries {@code terms} on the order without trading, and leaves the order as it was.
+     *
+     * @return the advance limit with which the order fills whole, or {@link #UNFILLABLE}. The fill must use that limit, because the
+     *     amendment itself may change the policy's.
+     */
+    private long checkQuote(int order, OrderTerms terms, long quoteVersion) {
+        book.excludeFromCache(order);
         int[] savedRow = orders.copyRow(order);
         setTerms(order, terms);
+        long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
         long keptWh = releaser.previewRelease(order);
-        boolean fillable =
-                keptWh >= 0 && keptWh + matcher.computeFillableWh(order, keptWh, quoteVersion) >= terms.energyWh();
+        boolean fillable = keptWh >= 0
+                && keptWh + matcher.computeFillableWh(order, keptWh, quoteVersion, advanceLimitWh) >= terms.energyWh();
         orders.restoreRow(order, savedRow);
-        return fillable;
+        return fillable ? advanceLimitWh : UNFILLABLE;
     }
 
     private void setTerms(int order, OrderTerms terms) {
@@ -102,12 +122,11 @@ final class CommandHandler {
         orders.setTerms(order, terms, ratingWatts, book.horizon.getTradingSecond());
     }
 
-    private void accept(int order, Command command) {
+    private void accept(int order, Command command, long quotedAdvanceLimitWh) {
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
-        boolean tracksClaim = command.action() != Action.PLACE && book.rationing.getLevelShortfallPpm(order) > 0;
-        int cost = tracksClaim ? book.offers.getCost(Horizon.toRow(0, orders.getDirection(order))) : 0;
-        long oldClaimedWh = tracksClaim ? book.withdrawals.beginCommand(order, cost) : 0;
+        boolean isRevision = command.action() != Action.PLACE;
+        long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
         OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
@@ -116,13 +135,15 @@ final class CommandHandler {
             setTerms(order, terms);
         }
         releaser.releaseExcess(order);
-        if (tracksClaim) {
-            book.withdrawals.finishCommand(order, cost, oldClaimedWh);
+        if (isRevision) {
+            book.policy.finishRevision(order, oldClaimedWh);
         }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, Urgency.PROMPT);
+        } else if (terms != null && command.quoteVersion() != Command.NO_QUOTE) {
+            matcher.fillAtQuote(order, command.quoteVersion(), quotedAdvanceLimitWh);
         } else if (terms != null) {
-            matcher.fill(order, command.quoteVersion());
+            matcher.fill(order);
         }
         trader.commit(order);
         trader.emit(order, toEventType(command.action()), command);

@@ -1,7 +1,6 @@
 package org.gridmarket.core.book;
 
 import org.gridmarket.core.order.OrderTable;
-import org.gridmarket.core.order.Side;
 
 /**
  * Loads the state that a window of commands will read into the processor's cache, and changes nothing.
@@ -67,8 +66,7 @@ public final class CommandPrefetcher {
             sum += book.devices.prefetchRow(devices[index])
                     + book.feederId.charAt(0)
                     + book.boundary.prefetchSlot(0)
-                    + book.shortages.prefetch()
-                    + book.rationing.prefetch();
+                    + book.orders.getIndex().prefetchDevice(devices[index]);
         }
         return sum;
     }
@@ -78,14 +76,14 @@ public final class CommandPrefetcher {
         for (int index = 0; index < size; index++) {
             Book book = books[index];
             int home = book.devices.getHome(devices[index]);
-            orders[index] = book.orders.getFirstOfHome(home);
-            sum += book.devices.prefetchId(devices[index]) + book.history.prefetchHome(home);
-            sum += book.demandCap.prefetchHome(home);
+            orders[index] = book.orders.getFirstOfDevice(devices[index]);
+            sum += book.devices.prefetchId(devices[index]) + book.policy.prefetchHome(home);
+            sum += book.orders.getIndex().prefetchHome(home);
         }
         return sum;
     }
 
-    /** Loads each home's current order, and drops the homes that have no more. */
+    /** Loads each device's current order, and drops the devices that have no more. */
     private int prefetchOrderRows() {
         int sum = 0;
         int keptCount = 0;
@@ -105,10 +103,8 @@ public final class CommandPrefetcher {
         int sum = 0;
         for (int index = 0; index < size; index++) {
             OrderTable table = books[index].orders;
-            if (table.getDevice(orders[index]) == devices[index] || table.getSide(orders[index]) == Side.SELL) {
-                sum += table.prefetchIdAndSchedule(orders[index]);
-            }
-            orders[index] = table.getNextOfHome(orders[index]);
+            sum += table.prefetchIdAndSchedule(orders[index]);
+            orders[index] = table.getNextOfDevice(orders[index]);
         }
         return sum;
     }

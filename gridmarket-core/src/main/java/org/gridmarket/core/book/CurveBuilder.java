@@ -11,6 +11,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -22,6 +23,9 @@ final class CurveBuilder {
     private static final int OWN_LIMIT = 1;
 
     private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
+
+    /** Below the rank of every order that does not yield the slot. */
+    private static final int YIELDING_RANK = 1;
 
     private final Book book;
     private final OrderTable orders;
@@ -176,10 +180,11 @@ final class CurveBuilder {
         if (orders.getQueuedCount(direction) * 8 > orders.getRowCount()) {
             book.prefetchOrdersAndSchedules();
         }
+        AllocationPolicy.Ranker ranker = book.policy.createRanker();
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);
-                addOrder(order, slots, rankedSlotCount);
+                addOrder(ranker, order, slots, rankedSlotCount);
             } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
                 addPendingRelease(order);
             }
@@ -189,12 +194,12 @@ final class CurveBuilder {
     }
 
     /** An order requests all the power it can use in a ranked slot. Further ahead, its energy is spread evenly. */
-    private void addOrder(int order, BitSet slots, int rankedSlotCount) {
+    private void addOrder(AllocationPolicy.Ranker ranker, int order, BitSet slots, int rankedSlotCount) {
         int endSlot = book.getEndSlot(order);
         int slot = horizon.getSlot(book.getWindowStart(order));
         int rankedEndSlot = Math.min(endSlot, rankedSlotCount);
         if (slot < rankedEndSlot) {
-            addRankedRequests(order, slots, slot, rankedEndSlot);
+            addRankedRequests(ranker, order, slots, slot, rankedEndSlot);
             slot = rankedEndSlot;
         }
         long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
@@ -208,14 +213,15 @@ final class CurveBuilder {
         for (; maxCost != Integer.MAX_VALUE && slot < endSlot; slot++) {
             if (maxCost < book.workspace.topCosts[slot] && slots.get(slot)) {
                 demand.addAtLevel(firstSlot, slot, orders.getLevel(order), watts);
-                addRequest(order, slot, watts);
+                addRequest(ranker, order, slot, watts);
                 firstSlot = slot + 1;
             }
         }
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
     }
 
-    private void addRankedRequests(int order, BitSet slots, int firstSlot, int endSlot) {
+    private void addRankedRequests(
+            AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, int endSlot) {
         boolean loaded = false;
         for (int slot = firstSlot; slot < endSlot; slot++) {
             if (slots.get(slot)
@@ -224,16 +230,16 @@ final class CurveBuilder {
                 if (!loaded) {
                     loaded = true;
                     book.readSchedule(order);
-                    book.workspace.homeBookings.load(book, order, endSlot);
+                    book.workspace.homeBookings.load(book, order);
                     book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
                 }
-                addRequest(order, slot, matcher.computeRequestedWatts(order, slot));
+                addRequest(ranker, order, slot, matcher.computeRequestedWatts(order, slot));
             }
         }
     }
 
     /** Adds a request in a slot that is ranked, or in which the order does not accept every rent. */
-    private void addRequest(int order, int slot, long watts) {
+    private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
         if (watts == 0 || rentLevel < 0) {
@@ -243,7 +249,8 @@ final class CurveBuilder {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
-            demand.addRanked(slot, matcher.computeSlotRank(order, slot), (int) watts);
+            int rank = book.yieldsPartSlot(order, row) ? YIELDING_RANK : ranker.computeRank(order);
+            demand.addRanked(slot, rank, (int) watts);
         }
     }
 
@@ -305,7 +312,7 @@ final class CurveBuilder {
         if (rentLevel > 0 || queuedWatts == 0) {
             return watts;
         }
-        long openPermille = horizon.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
+        long openPermille = book.policy.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
         return Math.max(watts, demandWatts * IntegerMath.PERMILLE / openPermille);
     }
 

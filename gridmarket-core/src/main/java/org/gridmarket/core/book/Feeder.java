@@ -11,6 +11,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
@@ -46,8 +47,13 @@ public final class Feeder implements Allocator {
     private boolean hasClosedSlot;
 
     /** @param pathIds the markets from the root down to this one */
-    public Feeder(List<String> pathIds, Boundary boundary, QuoteHistory quotes, Workspace workspace) {
-        book = new Book(pathIds, boundary, quotes, workspace);
+    public Feeder(
+            List<String> pathIds,
+            Boundary boundary,
+            QuoteHistory quotes,
+            Workspace workspace,
+            AllocationPolicy.Factory policyFactory) {
+        book = new Book(pathIds, boundary, quotes, workspace, policyFactory);
         horizon = boundary.getHorizon();
         curveTimer = book.curveTimer;
         queueTimer = book.queueTimer;
@@ -154,12 +160,8 @@ public final class Feeder implements Allocator {
     @Override
     public void review() {
         continueSlotClose();
-        if (book.shortages.isCold()) {
-            enrolment.estimateDemand();
-        }
-        book.rationing.refreshOutlook();
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            book.offers.setShortageExpected(row, book.shortages.isShortageExpected(row));
+            book.offers.setShortageExpected(row, book.policy.isShortageExpected(row));
             curtailer.checkRow(row);
             book.markRowChanged(row);
         }
@@ -179,10 +181,9 @@ public final class Feeder implements Allocator {
         if (horizon.hasReachedGate(1)) {
             closer.accrueDenialsOfSlot();
         }
+        book.policy.review(hasClosedSlot);
         if (hasClosedSlot) {
             hasClosedSlot = false;
-            book.demandCap.updateCaps();
-            book.cancelExemptions.removeFinal(horizon.getStartSecond(0));
             book.unsettledIds.removeSettled(horizon.getStartSecond(0));
         }
     }
@@ -197,16 +198,7 @@ public final class Feeder implements Allocator {
         long endSecond = horizon.getEndSecond(0);
         closer.accrueDenialsOfSlot();
         closer.expireOrders(endSecond);
-        for (Direction direction : Direction.BOTH) {
-            book.shortages.updateContention(Horizon.toRow(0, direction));
-            if (book.boundary.isOpen(Horizon.toRow(1, direction)) && book.orders.hasHadOrders()) {
-                book.shortages.recordOccurrence(Horizon.toRow(1, direction));
-            }
-        }
-        if (endSecond % Horizon.SECONDS_PER_DAY == 0) {
-            book.history.decay(horizon.getRules().get(Parameter.SHORTFALL_DECAY_PERMILLE));
-            book.demandCap.decayDemand();
-        }
+        book.policy.closeSlot();
         hasClosedSlot = true;
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
@@ -246,12 +238,12 @@ public final class Feeder implements Allocator {
         link.setOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT, book.orders.getQueuedCount());
         book.ledger.report(link);
         enrolment.report(link);
-        book.history.report(link);
+        book.policy.report();
     }
 
     @Override
     public void allocate() {
-        book.rationing.refreshOutlook();
+        book.policy.refreshForecast();
         if (curtailer.curtail()) {
             requestCurvesNow();
         }

@@ -1,97 +1,145 @@
 package org.gridmarket.core.book;
 
-import java.util.Arrays;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.OrderIndex;
 import org.gridmarket.core.order.OrderTable;
-import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
-/** What the other orders of an order's home mean for it, by slot. It is scratch space. */
+/** What the other orders of an order's device and home mean for it, by slot. It is scratch space. */
 final class HomeBookings {
-    private final Schedule schedule = new Schedule();
-    private final int[] otherWatts = new int[Horizon.MAX_SLOT_COUNT];
-    private final int[] costFloors = new int[Horizon.MAX_SLOT_COUNT];
-    private boolean hasDeviceFills;
-    private boolean hasCostFloors;
+    /** Totals over more orders and devices than this are kept in the {@link BookingCache}. Smaller ones are summed on each load. */
+    private static final int MAX_UNCACHED_COUNT = 8;
+
+    private final DeviceLoad scratchLoad = new DeviceLoad(Horizon.MAX_SLOT_COUNT);
+    private final CostFloors scratchFloors = new CostFloors(Horizon.MAX_SLOT_COUNT, false);
+
+    private @Nullable DeviceLoad siblingLoad;
+    private @Nullable CostFloors costFloors;
     private int usableWatts;
+
+    // Valid only with a sibling load.
     private int ratingWatts;
-    private int waitingOrderCount;
+    private int firstSlot;
+    private int lastSlot;
+    private long wattsBeforeWindow;
+    private long wattsAfterWindow;
 
-    /** Loads the slots of the order's window. */
     void load(Book book, int order) {
-        load(book, order, book.getEndSlot(order));
-    }
-
-    void load(Book book, int order, int endSlot) {
         OrderTable orders = book.orders;
+        book.excludeFromCache(order);
         usableWatts = orders.getUsableWatts(order);
-        hasDeviceFills = false;
-        hasCostFloors = false;
-        waitingOrderCount = 1;
-        for (int other = orders.getFirstOfHome(orders.getHome(order));
+        siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
+        if (siblingLoad != null) {
+            loadWindow(book, order, siblingLoad);
+        }
+        Direction opposite = orders.getDirection(order).getOpposite();
+        costFloors = orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0
+                ? loadCostFloors(book, order, opposite)
+                : null;
+    }
+
+    private DeviceLoad loadSiblings(Book book, int order) {
+        OrderTable orders = book.orders;
+        int count = 0;
+        for (int other = orders.getFirstSibling(order);
                 other != OrderTable.NONE;
-                other = orders.getNextOfHome(other)) {
-            if (orders.getDirection(other) != orders.getDirection(order)) {
-                orders.loadSchedule(other, schedule);
-                addOppositeFills(book.horizon, endSlot);
-            } else if (other != order && orders.getDevice(other) == orders.getDevice(order)) {
-                orders.loadSchedule(other, schedule);
-                addDeviceFills(book, order, endSlot);
-                waitingOrderCount +=
-                        orders.isQueued(other) && orders.getEarliestStart(other) <= book.horizon.getStartSecond(0)
-                                ? 1
-                                : 0;
+                other = orders.getNextSibling(other)) {
+            if (++count > MAX_UNCACHED_COUNT) {
+                return book.getOrCreateCache(order)
+                        .deviceLoads
+                        .computeIfAbsent(
+                                BookingCache.toKey(orders.getDevice(order), orders.getDirection(order)),
+                                unused -> sumSiblings(book, order, new DeviceLoad(book.horizon.getSlotCount())));
             }
         }
+        return sumSiblings(book, order, scratchLoad);
     }
 
-    private void addDeviceFills(Book book, int order, int endSlot) {
+    private static DeviceLoad sumSiblings(Book book, int order, DeviceLoad load) {
+        OrderTable orders = book.orders;
+        load.clear(book.horizon.getSlotCount());
+        for (int other = orders.getFirstSibling(order);
+                other != OrderTable.NONE;
+                other = orders.getNextSibling(other)) {
+            if (other != order) {
+                orders.loadSchedule(other, book.workspace.otherSchedule);
+                load.addOrder(book, other, book.workspace.otherSchedule, 1);
+            }
+        }
+        return load;
+    }
+
+    /** Finds the siblings' fills that share a slot with the order's remaining window but do not overlap it. */
+    private void loadWindow(Book book, int order, DeviceLoad load) {
+        OrderTable orders = book.orders;
         Horizon horizon = book.horizon;
-        long endSecond = Math.min(book.orders.getDeadline(order), horizon.getStartSecond(endSlot));
-        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < endSecond; fill++) {
-            int slot = horizon.getSlot(schedule.getStart(fill));
-            long firstSecond = slot == 0
-                    ? Math.min(book.getWindowStart(order), horizon.getEndSecond(0) - 1)
-                    : book.getWindowStart(order);
-            if (schedule.getEnd(fill) > firstSecond) {
-                if (!hasDeviceFills) {
-                    hasDeviceFills = true;
-                    ratingWatts =
-                            book.devices.getRatingWatts(book.orders.getDevice(order), book.orders.getDirection(order));
-                    Arrays.fill(otherWatts, 0, endSlot, 0);
-                }
-                otherWatts[slot] = Math.min(ratingWatts, otherWatts[slot] + schedule.getWatts(fill));
-            }
-        }
+        ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
+        // The denials of a slot may be accrued just after its end.
+        long startSecond = Math.max(
+                orders.getEarliestStart(order), Math.min(horizon.getTradingSecond(), horizon.getEndSecond(0) - 1));
+        firstSlot = horizon.getSlot(startSecond);
+        lastSlot = horizon.getSlot(orders.getDeadline(order) - 1);
+        wattsBeforeWindow = load.sumWattsInside(horizon.getStartSecond(firstSlot), startSecond);
+        wattsAfterWindow =
+                load.sumWattsInside(Math.max(startSecond, orders.getDeadline(order)), horizon.getEndSecond(lastSlot));
     }
 
-    private void addOppositeFills(Horizon horizon, int endSlot) {
-        for (int fill = 0;
-                fill < schedule.size() && schedule.getStart(fill) < horizon.getStartSecond(endSlot);
-                fill++) {
-            int slot = horizon.getSlot(schedule.getStart(fill));
-            if (slot >= 0 && schedule.getEnergyWh(fill) > 0) {
-                if (!hasCostFloors) {
-                    hasCostFloors = true;
-                    Arrays.fill(costFloors, 0, endSlot, Integer.MIN_VALUE);
-                }
-                int unitCost = (int) Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill));
-                costFloors[slot] = Math.max(costFloors[slot], -unitCost);
+    private CostFloors loadCostFloors(Book book, int order, Direction opposite) {
+        OrderIndex index = book.orders.getIndex();
+        int home = book.orders.getHome(order);
+        if (index.getDeviceCount(home) + index.getOrderCount(home, opposite) <= MAX_UNCACHED_COUNT) {
+            return collectCostFloors(book, home, opposite, scratchFloors);
+        }
+        return book.getOrCreateCache(order)
+                .homeCostFloors
+                .computeIfAbsent(
+                        BookingCache.toKey(home, opposite),
+                        unused -> collectCostFloors(
+                                book, home, opposite, new CostFloors(book.horizon.getSlotCount(), true)));
+    }
+
+    private static CostFloors collectCostFloors(Book book, int home, Direction direction, CostFloors floors) {
+        OrderTable orders = book.orders;
+        OrderIndex index = orders.getIndex();
+        floors.clear(book.horizon.getSlotCount());
+        for (int device = index.getFirstDevice(home); device != OrderTable.NONE; device = index.getNextDevice(device)) {
+            for (int order = index.getFirstOrder(device, direction);
+                    order != OrderTable.NONE;
+                    order = orders.getNextSibling(order)) {
+                orders.loadSchedule(order, book.workspace.otherSchedule);
+                floors.addFills(book.horizon, book.workspace.otherSchedule, 1);
             }
         }
+        return floors;
     }
 
     /** Returns the most power that the order may hold in {@code slot}, given its device's other orders. */
     int getMaxWatts(int slot) {
-        return hasDeviceFills ? Math.min(usableWatts, ratingWatts - otherWatts[slot]) : usableWatts;
+        if (siblingLoad == null) {
+            return usableWatts;
+        }
+        long siblingWatts = siblingLoad.getWatts(slot)
+                - (slot == firstSlot ? wattsBeforeWindow : 0)
+                - (slot == lastSlot ? wattsAfterWindow : 0);
+        return (int) IntegerMath.clamp(ratingWatts - siblingWatts, 0, usableWatts);
     }
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */
     int getCostFloor(int slot) {
-        return hasCostFloors ? costFloors[slot] : Integer.MIN_VALUE;
+        return costFloors == null ? CostFloors.NO_FLOOR : costFloors.getFloor(slot);
     }
 
-    /** Returns how many orders, this one included, wait for the device's rating in the current slot. */
-    int getWaitingOrderCount() {
-        return waitingOrderCount;
+    /** Scales {@code energyWh} down by the factor by which the device's queued orders exceed its rating in the current slot. */
+    long scaleToRating(Book book, int order, long energyWh) {
+        if (siblingLoad == null) {
+            return energyWh;
+        }
+        long ratedWattSeconds = (long) ratingWatts * book.horizon.getSlotSeconds();
+        long queuedWattSeconds = siblingLoad.getQueuedWattSeconds() + DeviceLoad.computeQueuedWattSeconds(book, order);
+        return queuedWattSeconds <= ratedWattSeconds
+                ? energyWh
+                : IntegerMath.scale(energyWh, ratedWattSeconds, queuedWattSeconds);
     }
 }

@@ -4,12 +4,12 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.Explanation;
 
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
 final class Matcher {
@@ -25,7 +25,7 @@ final class Matcher {
     private final SlotQueue slots;
     private final Segments segments;
     private final HomeBookings homeBookings;
-    private final SlotPreferences preferences;
+    private final SlotEvaluator evaluator;
 
     Matcher(Book book, Trader trader) {
         this.book = book;
@@ -37,72 +37,60 @@ final class Matcher {
         slots = book.workspace.slotQueue;
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
-        preferences = new SlotPreferences(book);
+        evaluator = new SlotEvaluator(book);
     }
 
-    /** Fills what it can of the order in the open transaction, at no worse than the prices of {@code quoteVersion}. */
-    void fill(int order, long quoteVersion) {
-        fillSegments(order, quoteVersion, false);
-    }
-
-    /**
-     * Fills the order while others wait, so that at the gate it {@linkplain SlotPreferences#yieldsPartSlot yields part slots} too, and
-     * takes only one step.
-     *
-     * @return whether it took a whole step, and so may take more in this pass
-     */
-    boolean fillAheadOfOthers(int order) {
-        return fillSegments(order, Command.NO_QUOTE, true);
-    }
-
-    private boolean fillSegments(int order, long quoteVersion, boolean rationing) {
-        if (orders.getUnfilledWh(order) == 0) {
-            return false;
+    /** Fills what it can of the order in the open transaction. */
+    void fill(int order) {
+        if (orders.getUnfilledWh(order) > 0) {
+            fillSegments(order, Command.NO_QUOTE, book.policy.computeAdvanceLimitWh(order), false);
         }
-        long stepWh = rationing ? book.rationing.computeStepWh(order) : Long.MAX_VALUE;
-        boolean tookStep = false;
-        long advanceLimitWh = book.rationing.computeAdvanceLimitWh(order);
+    }
+
+    /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
+    void fillAtQuote(int order, long quoteVersion, long advanceLimitWh) {
+        fillSegments(order, quoteVersion, advanceLimitWh, false);
+    }
+
+    /** Fills the order while others wait, so that it yields part slots at the gate too. */
+    void fillAheadOfOthers(int order) {
+        fillSegments(order, Command.NO_QUOTE, book.policy.computeAdvanceLimitWh(order), true);
+    }
+
+    private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
-        int exemptSlot = rationing ? preferences.findExemptSlot(order) : SlotPreferences.NO_SLOT;
-        collectSlots(order, quoteVersion, advanceWh <= 0 && exemptSlot == SlotPreferences.NO_SLOT);
-        while (!slots.isEmpty() && needsMore(order, 0)) {
+        collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
+        while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
-            boolean limited = slot != exemptSlot && isLimitedByAdvanceShare(order, slot);
-            collectSegments(order, slot, rationing);
-            // An order that names a quote must fill whole.
-            long reservedWh = (rationing || limited) && quoteVersion == Command.NO_QUOTE
-                    ? preferences.computeReservedWh(order, slot)
-                    : 0;
-            for (int segment = 0; segment < segments.size() && needsMore(order, reservedWh); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order) - reservedWh;
-                if (stepWh < unfilledWh && horizon.hasReachedGate(slot)) {
-                    tookStep |= fillSegment(order, segment, stepWh, quoteVersion) == stepWh;
-                } else if (advanceWh >= unfilledWh || !limited) {
-                    fillSegment(order, segment, unfilledWh, quoteVersion);
+            boolean limited = isLimitedByAdvanceShare(order, slot);
+            collectSegments(order, slot);
+            for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
+                long unfilledWh = orders.getUnfilledWh(order);
+                if (!limited) {
+                    fillSegment(order, segment, unfilledWh);
                 } else if (advanceWh > 0) {
-                    advanceWh -= fillSegment(order, segment, advanceWh, quoteVersion);
+                    advanceWh -= fillSegment(order, segment, Math.min(advanceWh, unfilledWh));
                 }
             }
-            if (limited && advanceWh <= 0) {
-                slots.retainSlots(other -> other == exemptSlot || !isLimitedByAdvanceShare(order, other));
+            if (limited && advanceWh <= 0 && needsMore(order)) {
+                slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
-        return tookStep;
     }
 
-    private boolean needsMore(int order, long reservedWh) {
-        return orders.getUnfilledWh(order) > reservedWh && !schedule.isFull();
+    private boolean needsMore(int order) {
+        return orders.getUnfilledWh(order) > 0 && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
         return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
-    private long fillSegment(int order, int segment, long maxWh, long quoteVersion) {
+    private long fillSegment(int order, int segment, long maxWh) {
         book.prefetchSlot(segments.getSlot());
         long maxWatts = computeMaxWatts(order, segment);
-        long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh, quoteVersion);
+        long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh);
         if (energyWh > 0) {
             int seconds = segments.getSeconds(segment);
             long totalWh = segments.getHeldWh(segment) + energyWh;
@@ -115,24 +103,24 @@ final class Matcher {
         return energyWh;
     }
 
-    /** Returns a lower bound on what {@link #fill} would add to the workspace's schedule, which holds {@code filledWh}. */
-    long computeFillableWh(int order, long filledWh, long quoteVersion) {
-        collectSlots(order, quoteVersion, false);
+    /** Returns a lower bound on what {@link #fillAtQuote} would add to the workspace's schedule, which holds {@code filledWh}. */
+    long computeFillableWh(int order, long filledWh, long quoteVersion, long advanceLimitWh) {
+        collectSlots(order, quoteVersion, advanceLimitWh <= filledWh, false);
         long limitedWh = 0;
         long unlimitedWh = 0;
         for (int fillCount = schedule.size();
                 !slots.isEmpty() && fillCount < Schedule.MAX_SIZE;
                 fillCount += segments.size()) {
-            collectSegments(order, slots.pollCheapest(), false);
+            collectSegments(order, slots.pollCheapest());
             // The segments of one slot share its headroom, so only the first is certain.
             if (segments.size() > 0) {
-                long energyWh = computeAvailableWh(order, 0, computeMaxWatts(order, 0), Long.MAX_VALUE, quoteVersion);
+                long energyWh = computeAvailableWh(order, 0, computeMaxWatts(order, 0), Long.MAX_VALUE);
                 boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
                 limitedWh += limited ? energyWh : 0;
                 unlimitedWh += limited ? 0 : energyWh;
             }
         }
-        return unlimitedWh + IntegerMath.clamp(book.rationing.computeAdvanceLimitWh(order) - filledWh, 0, limitedWh);
+        return unlimitedWh + IntegerMath.clamp(advanceLimitWh - filledWh, 0, limitedWh);
     }
 
     private long computeMaxWatts(int order, int segment) {
@@ -154,30 +142,19 @@ final class Matcher {
                 segments.getStart(segment), segments.getStart(segment) + segments.getSeconds(segment));
     }
 
-    private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh, long quoteVersion) {
+    private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh) {
         long energyWh = Math.min(
                 maxWh, Units.computeEnergyWh(maxWatts, segments.getSeconds(segment)) - segments.getHeldWh(segment));
         return energyWh <= 0
                 ? 0
-                : book.maker.limitByCost(
-                        getSegmentRow(order), energyWh, getMaxCost(order, segments.getSlot(), quoteVersion));
+                : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
     }
 
     private int getSegmentRow(int order) {
         return Horizon.toRow(segments.getSlot(), orders.getDirection(order));
     }
 
-    private int getMaxCost(int order, int slot, long quoteVersion) {
-        if (quoteVersion == Command.NO_QUOTE) {
-            return orders.getMaxCost(order);
-        }
-        int price = book.quotes.getPrice(quoteVersion, slot);
-        return price == Boundary.NO_PRICE
-                ? Integer.MIN_VALUE
-                : Math.min(orders.getMaxCost(order), orders.getDirection(order).getSign() * price);
-    }
-
-    private void collectSlots(int order, long quoteVersion, boolean deferred) {
+    private void collectSlots(int order, long quoteVersion, boolean deferred, boolean othersWait) {
         slots.clear();
         int endSlot = book.getEndSlot(order);
         Offers offers = book.offers;
@@ -188,28 +165,20 @@ final class Matcher {
         if (slot >= endSlot) {
             return;
         }
-        homeBookings.load(book, order, endSlot);
-        preferences.loadOrder(order);
+        evaluator.loadOrder(order, quoteVersion, othersWait);
         for (; slot < endSlot; slot = offers.findOpenSlot(slot + 1, endSlot, direction, level, deferred)) {
-            int row = Horizon.toRow(slot, direction);
-            int cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
-            if (cost <= getMaxCost(order, slot, quoteVersion)) {
-                slots.add(slot, cost + preferences.computeExpectedRent(row));
+            if (evaluator.evaluateSlot(slot, deferred) == Explanation.Constraint.NONE) {
+                slots.add(slot, evaluator.getCost());
             }
         }
     }
 
-    /** Collects the segments of the order's window in {@code slot}, or none if it yields the slot. */
-    private void collectSegments(int order, int slot, boolean rationing) {
-        long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
-        long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        boolean mayYield = rationing || !horizon.hasReachedGate(slot);
-        if (end - start < horizon.getSlotSeconds()
-                && (preferences.waitsForStart(order, slot) || (mayYield && preferences.yieldsPartSlot(order, slot)))) {
-            segments.reset(slot);
-        } else {
-            splitAtFills(slot, start, end);
-        }
+    /** Collects the segments of the order's window in {@code slot}. */
+    private void collectSegments(int order, int slot) {
+        splitAtFills(
+                slot,
+                Math.max(book.getWindowStart(order), horizon.getStartSecond(slot)),
+                Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)));
     }
 
     /** Replaces the segments with {@code [start, end)}, split at the order's fills. */
@@ -251,9 +220,7 @@ final class Matcher {
     long computeRequestedWatts(int order, int slot) {
         long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
         long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        if (end - start < MIN_REQUEST_SECONDS
-                || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)
-                || preferences.waitsForStart(order, slot)) {
+        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
             return 0;
         }
         // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.
@@ -298,18 +265,7 @@ final class Matcher {
         return watts;
     }
 
-    /** Returns whether {@link #fill} may give the order more at the gate than {@link #fillAheadOfOthers} has. */
-    boolean mayHaveYielded(int order) {
-        return horizon.hasReachedGate(book.getFirstSlot(order))
-                && (orders.getEarliestStart(order) > horizon.getTradingSecond()
-                        || preferences.endsInsideUncontestedSlot(order));
-    }
-
-    int computeSlotRank(int order, int slot) {
-        return preferences.computeSlotRank(order, slot);
-    }
-
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, preferences);
+        Collections.addAll(objects, this, evaluator);
     }
 }

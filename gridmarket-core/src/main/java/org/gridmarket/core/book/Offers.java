@@ -10,6 +10,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.state.Bits;
@@ -44,6 +45,7 @@ final class Offers {
     private final QuoteHistory quotes;
     private final Positions positions;
     private final OrderTable orders;
+    private final AllocationPolicy policy;
     private final ScanTimer queueTimer;
     private final Table rows;
     // A command reads these for its whole window, so they are dense.
@@ -61,7 +63,9 @@ final class Offers {
             QuoteHistory quotes,
             Positions positions,
             OrderTable orders,
+            AllocationPolicy policy,
             ScanTimer queueTimer) {
+        this.policy = policy;
         this.queueTimer = queueTimer;
         this.quotes = quotes;
         this.boundary = boundary;
@@ -108,7 +112,7 @@ final class Offers {
 
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
-        return horizon.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
+        return policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
                 - positions.getFloor(row);
     }
 

@@ -1,6 +1,5 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.EventType;
@@ -8,10 +7,8 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
-/** Ends orders, and records what each was served and denied in its home's history. */
+/** Ends orders, and counts the energy that each was denied. */
 final class OrderCloser {
-    /** An order that lacks less than this share at its deadline is no sign of shortage. */
-    private static final int MIN_SHORTAGE_PERMILLE = 20;
 
     private final Book book;
     private final Trader trader;
@@ -51,13 +48,13 @@ final class OrderCloser {
         long deniedWh = 0;
         if (orders.isQueued(order) && start < end && book.boundary.isOpen(row)) {
             HomeBookings homeBookings = book.workspace.homeBookings;
-            homeBookings.load(book, order, 1);
+            homeBookings.load(book, order);
             orders.loadSchedule(order, book.workspace.schedule);
             int watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
             if (watts > 0
                     && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
-                deniedWh = Units.computeEnergyWh(watts, end - start) / homeBookings.getWaitingOrderCount();
-                book.shortages.recordDenial(row, (int) (end - start));
+                deniedWh = homeBookings.scaleToRating(book, order, Units.computeEnergyWh(watts, end - start));
+                book.policy.recordDenial(orders.getDirection(order), end - start);
             }
         }
         orders.recordDenial(order, deniedWh, Math.max(untilSecond, orders.getWaitingSince(order)));
@@ -105,33 +102,22 @@ final class OrderCloser {
         if (orders.getUnfilledWh(order) > 0) {
             trader.emit(order, EventType.EXPIRED, null);
         }
-        long lackingWh = book.demandCap.computeCountedWh(order) - orders.getFilledWh(order);
-        long unservedWh = IntegerMath.clamp(lackingWh, 0, orders.getDeniedWh(order));
-        if (unservedWh * IntegerMath.PERMILLE > (long) orders.getEnergyWh(order) * MIN_SHORTAGE_PERMILLE) {
-            book.shortages.recordUnservedOrder(orders.getEarliestStart(order), orders.getDirection(order));
-        }
-        remove(order, unservedWh);
+        remove(order);
     }
 
     /** Ends the order if it is cancelled and holds no more fills; otherwise makes sure that it will expire. */
     void closeIfReleased(int order) {
         if (orders.isCancelled(order) && !orders.isReleasePending(order)) {
-            remove(order, 0);
+            remove(order);
         } else {
             accrueDenialAhead(order);
             scheduleExpiry(orders.getDeadline(order));
         }
     }
 
-    private void remove(int order, long unservedWh) {
-        book.history.record(
-                orders.getHome(order),
-                orders.getDirection(order),
-                orders.getLevel(order),
-                book.cancelExemptions.finishOrder(order, horizon.getTradingSecond()),
-                unservedWh);
-        book.demandCap.recordDemand(
-                orders.getHome(order), orders.getDirection(order), orders.getFilledWh(order) + unservedWh);
+    private void remove(int order) {
+        book.policy.recordFinishedOrder(order);
+        book.excludeFromCache(order);
         if (orders.getUnsettledUntil(order) > horizon.getStartSecond(0)) {
             book.unsettledIds.add(orders.getDevice(order), orders.getId(order), orders.getUnsettledUntil(order));
         }

@@ -3,7 +3,6 @@ package org.gridmarket.core.book;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.time.Horizon;
@@ -48,7 +47,7 @@ final class QueueServer {
     void reviewAdvanceShares() {
         for (int order = 0; order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.isDeferred(order)) {
-                orders.setDeferred(order, orders.getFilledWh(order) >= book.rationing.computeAdvanceLimitWh(order));
+                orders.setDeferred(order, orders.getFilledWh(order) >= book.policy.computeAdvanceLimitWh(order));
             }
         }
     }
@@ -87,14 +86,11 @@ final class QueueServer {
             int order = candidates.get(index);
             if (canBook.test(order)) {
                 trader.begin(order);
-                boolean tookStep = matcher.fillAheadOfOthers(order);
+                matcher.fillAheadOfOthers(order);
                 book.workspace.queueBudget.consumeFill();
                 trader.commitAndEmitChanges(order, EventType.FILLED);
                 skippedCount = 0;
-                if (tookStep) {
-                    candidates.reinsertLast(book);
-                    index--;
-                }
+
             } else if (++skippedCount == MAX_SKIPPED_COUNT) {
                 candidates.retainUnsorted(canBook);
             }
@@ -102,13 +98,14 @@ final class QueueServer {
         if (!isAnyOpen(openRows) || !book.horizon.hasReachedGate(Horizon.toSlot(openRows[0]))) {
             return;
         }
-        // What is left goes to the orders that yielded or reserved energy. The earliest start uses most of the slot.
-        candidates.retainByStart(orders, matcher::mayHaveYielded);
+        // What is left goes to the orders that yielded a part slot.
+        candidates.retainAll(order -> orders.getEarliestStart(order) > book.horizon.getTradingSecond()
+                && book.horizon.hasReachedGate(book.getFirstSlot(order)));
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
             if (canBook.test(order)) {
                 trader.begin(order);
-                matcher.fill(order, Command.NO_QUOTE);
+                matcher.fill(order);
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }

@@ -74,7 +74,7 @@ final class QueuedDemand {
             }
         } else {
             for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-                histogram.add(book.rationing.getLevelRank(level), levelWatts[level][slot]);
+                histogram.add(book.policy.getLevelRank(level), levelWatts[level][slot]);
             }
         }
     }

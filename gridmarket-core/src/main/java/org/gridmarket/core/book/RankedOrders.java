@@ -3,7 +3,7 @@ package org.gridmarket.core.book;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeaps;
 import java.util.function.IntPredicate;
-import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.policy.AllocationPolicy;
 
 /** Orders by rank, highest first. Most passes read only the first few, so it sorts lazily. It is scratch space. */
 final class RankedOrders {
@@ -16,25 +16,14 @@ final class RankedOrders {
     void select(Book book, IntPredicate filter) {
         book.prefetchOrders();
         keys.clear();
+        AllocationPolicy.Ranker ranker = book.policy.createRanker();
         for (int order = 0; order < book.orders.getRowCount(); order++) {
             if (filter.test(order)) {
-                keys.add(toKey(book, order));
+                keys.add(((long) -ranker.computeRank(order) << Integer.SIZE) | order);
             }
         }
         heapSize = keys.size();
         LongHeaps.makeHeap(keys.elements(), heapSize, null);
-    }
-
-    private static long toKey(Book book, int order) {
-        return ((long) -book.rationing.computeRank(order) << 32) | order;
-    }
-
-    /** Returns the last order that {@link #get} reached to the unsorted ones, at its current rank. */
-    void reinsertLast(Book book) {
-        long[] heap = keys.elements();
-        heap[heapSize] = toKey(book, (int) heap[heapSize]);
-        heapSize++;
-        LongHeaps.upHeap(heap, heapSize, heapSize - 1, null);
     }
 
     /** Drops the orders that {@link #get} has not reached and that fail {@code filter}. */
@@ -51,14 +40,10 @@ final class RankedOrders {
         LongHeaps.makeHeap(heap, heapSize, null);
     }
 
-    /** Keeps the orders that pass {@code filter}, and sorts them by earliest start and then by rank. */
-    void retainByStart(OrderTable orders, IntPredicate filter) {
-        keys.removeIf((long key) -> !filter.test((int) key));
-        keys.sort((long left, long right) -> {
-            int result = Long.compare(orders.getEarliestStart((int) right), orders.getEarliestStart((int) left));
-            return result != 0 ? result : Long.compare(right, left);
-        });
-        heapSize = 0;
+    /** Drops all orders that fail {@code filter}. */
+    void retainAll(IntPredicate filter) {
+        heapSize = size();
+        retainUnsorted(filter);
     }
 
     int size() {

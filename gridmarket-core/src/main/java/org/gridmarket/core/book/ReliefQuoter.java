@@ -15,6 +15,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
@@ -141,10 +142,11 @@ final class ReliefQuoter {
 
     private void collectBids(Map<Long, ReliefQuote> quotesByRowId) {
         BitSet rows = toRows(Stream.concat(offeredRowIds.stream(), quotesByRowId.keySet().stream()));
+        AllocationPolicy.Ranker ranker = book.policy.createRanker();
         for (int order : listOrders(rows, false)) {
             loadOrder(order);
             long neededWh = computeNeededWh(order, rows);
-            int rank = neededWh > 0 ? book.rationing.computeRank(order) : 0;
+            int rank = neededWh > 0 ? ranker.computeRank(order) : 0;
             for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
                 long watts = computeBidWatts(order, row, getEnergyCost(row), neededWh);
                 if (watts > 0) {

@@ -192,7 +192,7 @@ final class ReliefTrader implements ReliefExecutor {
         }
 
         private void curtailSale(Sale sale, int index) {
-            int order = orders.find(sale.device(), book.devices.getHome(sale.device()), sale.orderId());
+            int order = orders.find(sale.device(), sale.orderId());
             if (order != OrderTable.NONE) {
                 ReliefLot lot = lots.get(index);
                 trader.begin(order);

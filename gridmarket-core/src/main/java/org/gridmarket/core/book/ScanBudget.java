@@ -12,7 +12,7 @@ import org.gridmarket.core.time.ShardClock;
  * finishes, and later renewals repay its debt. Unused budget lapses after one tick interval.
  */
 final class ScanBudget {
-    /** Ranking an order, or finding its power in a slot, reads the other orders of its home. */
+    /** Ranking an order, or finding its power in a slot, reads the other orders of its device. */
     static final int RANKING_COST = 1;
 
     static final int PUBLISHED_ROW_COST = 20;

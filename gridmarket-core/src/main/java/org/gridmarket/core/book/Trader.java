@@ -44,6 +44,7 @@ final class Trader {
 
     /** Loads the order's undelivered fills. A fill that has ended inside the current slot returns its headroom. */
     void begin(int order) {
+        book.excludeFromCache(order);
         oldQueuedWh = getQueuedWh(order);
         oldFirstSlot = oldQueuedWh == 0 ? 0 : book.getFirstSlot(order);
         oldEndSlot = oldQueuedWh == 0 ? 0 : book.getEndSlot(order);
@@ -130,18 +131,13 @@ final class Trader {
         return Math.max(0, limit - book.positions.getWatts(row));
     }
 
-    private boolean hasQueuedSibling(int order) {
-        for (int other = orders.getFirstOfHome(orders.getHome(order));
-                other != OrderTable.NONE;
-                other = orders.getNextOfHome(other)) {
-            if (other != order
-                    && orders.isQueued(other)
-                    && (orders.getDevice(other) == orders.getDevice(order)
-                            || orders.getDirection(other) != orders.getDirection(order))) {
-                return true;
-            }
-        }
-        return false;
+    /** Returns whether a sibling or an opposite order of the same home may be queued. It reads none of them. */
+    private boolean mayHaveQueuedSibling(int order) {
+        Direction direction = orders.getDirection(order);
+        Direction opposite = direction.getOpposite();
+        return (orders.hasSiblings(order) && orders.getQueuedCount(direction) > (orders.isQueued(order) ? 1 : 0))
+                || (orders.getQueuedCount(opposite) > 0
+                        && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0);
     }
 
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
@@ -258,7 +254,7 @@ final class Trader {
 
     /** A lower fill frees the device's rating, and lifts the cost floor of the home's opposite orders. */
     private void wakeSiblings(int order, int slot) {
-        if (hasQueuedSibling(order)) {
+        if (mayHaveQueuedSibling(order)) {
             book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
             for (QueueChanges changes : book.queueChanges) {
                 changes.record(slot, slot + 1, 0);
@@ -275,6 +271,7 @@ final class Trader {
 
     /** Stores the schedule, and puts the order in the queue or takes it out. */
     void commit(int order) {
+        book.excludeFromCache(order);
         orders.storeSchedule(order, schedule);
         boolean queued = orders.getUnfilledWh(order) > 0
                 && !orders.isCancelled(order)

@@ -19,6 +19,9 @@ public final class Workspace {
     /** The schedule of the order that is being processed. */
     final Schedule schedule = new Schedule();
 
+    /** The schedule of another order of its home. */
+    final Schedule otherSchedule = new Schedule();
+
     final HomeBookings homeBookings = new HomeBookings();
     final ReleasePlan releasePlan = new ReleasePlan();
     final SlotQueue slotQueue = new SlotQueue();

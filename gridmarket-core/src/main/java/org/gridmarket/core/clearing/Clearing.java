@@ -16,7 +16,8 @@ import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
-import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.policy.ColdStart;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Bits;
@@ -33,7 +34,6 @@ public final class Clearing implements Allocator {
     private final Horizon horizon;
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
-    private final ScarcityOutlook outlook;
     private final CurveSums sums;
     private final ReliefRouter relief;
     private final Curve sum = new Curve();
@@ -58,7 +58,6 @@ public final class Clearing implements Allocator {
         this.boundary = boundary;
         this.network = network;
         horizon = boundary.getHorizon();
-        outlook = new ScarcityOutlook(boundary);
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
         relief = new ReliefRouter(boundary, this, sums, network);
@@ -79,7 +78,7 @@ public final class Clearing implements Allocator {
         escrow = new Escrow(boundary, children);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
-        signals = new SignalWriter(boundary, quotes, outlook, children, sums, escrow, deadlocks);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, deadlocks);
     }
 
     Child[] getChildren() {
@@ -274,11 +273,11 @@ public final class Clearing implements Allocator {
         if (hasAllForecasts()) {
             schedule.runRequests(this::clearRow, this::grantRow);
         }
-        long[] outlookFields = outlook.computeSignalHeader();
+        int importPressure = ColdStart.computePressurePermille(boundary, Direction.IMPORT);
+        int exportPressure = ColdStart.computePressurePermille(boundary, Direction.EXPORT);
         for (Child child : children) {
-            for (int field = Signal.Header.PRESSURE_PERMILLE; field < outlookFields.length; field++) {
-                child.getLink().setOutgoingHeader(field, outlookFields[field]);
-            }
+            child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
+            child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
             child.getLink().forwardPrices(boundary.getLink());
             child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
@@ -317,7 +316,10 @@ public final class Clearing implements Allocator {
                 sums.addCurve(child, row);
             }
         }
-        outlook.transfer(codec);
+        if (codec.getVersion() == 1) {
+            // Skips the times until which this market counted as binding.
+            codec.transfer(new long[0]);
+        }
 
         codec.transferBits(rowsToReport);
         schedule.transfer(codec);

@@ -7,7 +7,7 @@ import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fairness.ScarcityOutlook;
+import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.time.Horizon;
@@ -21,7 +21,6 @@ final class SignalWriter {
     private final Boundary boundary;
     private final Horizon horizon;
     private final QuoteHistory quotes;
-    private final ScarcityOutlook outlook;
     private final Child[] children;
     private final CurveSums sums;
     private final Curve scratchCurve = new Curve();
@@ -29,14 +28,12 @@ final class SignalWriter {
     SignalWriter(
             Boundary boundary,
             QuoteHistory quotes,
-            ScarcityOutlook outlook,
             Child[] children,
             CurveSums sums,
             Escrow escrow,
             DeadlockDetector deadlocks) {
         this.boundary = boundary;
         this.quotes = quotes;
-        this.outlook = outlook;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
@@ -59,7 +56,7 @@ final class SignalWriter {
         }
         Curve sum = scratchCurve;
         sums.copyTo(sum, row);
-        recordScarcity(row, sum);
+        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
@@ -118,14 +115,6 @@ final class SignalWriter {
         }
     }
 
-    private void recordScarcity(int row, Curve sum) {
-        if (horizon.hasReachedGate(Horizon.toSlot(row))
-                && sum.get(Summary.BAND_POINTS) > Math.max(0, boundary.getOwnLimit(row))) {
-            outlook.recordRationing(Horizon.toDirection(row));
-        }
-        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row, sum)));
-    }
-
     private int findRentLevel(int row, Curve sum) {
         return Math.max(sum.findRentLevel(boundary.getOwnLimit(row)), boundary.getRentLevel(row));
     }
@@ -149,7 +138,7 @@ final class SignalWriter {
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */
     private boolean isHeldBack(Curve sum, long ownLimit, int slot, int level) {
-        long openWatts = horizon.applyHoldback(ownLimit, slot, level);
+        long openWatts = Holdback.computeOpenWatts(horizon, ownLimit, slot, level);
         return openWatts < ownLimit && sum.get(Summary.POSITION) >= openWatts;
     }
 

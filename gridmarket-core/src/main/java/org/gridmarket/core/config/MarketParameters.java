@@ -21,13 +21,6 @@ public final class MarketParameters {
         if (slotMinutes != 5 && slotMinutes != 15 && slotMinutes != 30) {
             throw new InvalidInputException("slot_minutes " + slotMinutes + " is not 5, 15 or 30");
         }
-        int goldShare = get(Parameter.GOLD_OPEN_PERMILLE);
-        int silverShare = get(Parameter.SILVER_OPEN_PERMILLE);
-        int bronzeShare = get(Parameter.BRONZE_OPEN_PERMILLE);
-        if (goldShare < silverShare || silverShare < bronzeShare) {
-            throw new InvalidInputException("gold_open_permille " + goldShare + ", silver_open_permille " + silverShare
-                    + " and bronze_open_permille " + bronzeShare + " must not increase");
-        }
     }
 
     /**
@@ -68,9 +61,7 @@ public final class MarketParameters {
                 Parameter.MAX_CURVE_RENT.getKey(), 0L,
                 Parameter.MAX_RELIEF_RENT.getKey(), 0L,
                 Parameter.EXPECTED_RENT.getKey(), 0L,
-                Parameter.GOLD_OPEN_PERMILLE.getKey(), 1000L,
-                Parameter.SILVER_OPEN_PERMILLE.getKey(), 1000L,
-                Parameter.BRONZE_OPEN_PERMILLE.getKey(), 1000L,
+                Parameter.HOLDBACK_PERMILLE.getKey(), 0L,
                 Parameter.RANK_BY_SHORTFALL.getKey(), 0L,
                 Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L));
     }

@@ -22,28 +22,17 @@ public enum Parameter {
     MAX_CURVE_RENT(0, 0, Limits.MAX_PRICE),
     /** The most that relief may cost above the energy price, or below it under export congestion. 0 trades no relief. */
     MAX_RELIEF_RENT(50_000, 0, Limits.MAX_PRICE),
-    /** What an order adds to the price of a slot that was lately short when it chooses slots. It is never charged. */
+
+    /** The highest shadow price: what an order adds to the price of a scarce slot when it chooses slots. It is never charged. */
     EXPECTED_RENT(20_000, 0, Limits.MAX_PRICE),
-    /** The share of an allowance that each level may book at the full lead time. */
-    GOLD_OPEN_PERMILLE(850, 100, 1000),
-    SILVER_OPEN_PERMILLE(700, 100, 1000),
-    BRONZE_OPEN_PERMILLE(550, 100, 1000),
-    /** The lead time over which the rest of an allowance opens. */
-    HOLDBACK_MINUTES(240, 1, 4320),
-    /** 1 ranks the queue by level and shortfall; 0 ranks it by waiting time. */
+    /** The share of headroom that gold cannot book four hours ahead. It is doubled for silver and tripled for bronze. */
+    HOLDBACK_PERMILLE(150, 0, 300),
+    /** 1 ranks the queue by level and shortfall; 0 ranks it by arrival. */
     RANK_BY_SHORTFALL(1, 0, 1),
     /** The weight of silver's shortfall in a rank; bronze's is 1. */
     SILVER_WEIGHT(2, 1, 20),
-    /** A bronze home outranks a silver one while its served share is below this part of that home's; 0 sets no minimum. */
-    MIN_BRONZE_SHARE_PERMILLE(850, 0, 1000),
-    /** The share of a home's history that is forgotten each day. */
-    SHORTFALL_DECAY_PERMILLE(10, 1, 1000),
-    /** 1 gives no rank to a home's demand far above that of its feeder's other homes; 0 counts all feasible demand. */
-    CAP_DEMAND(1, 0, 1),
     /** How steeply the advance share falls with the expected shortfall; 0 lets every order book ahead in full. */
     ADVANCE_SHARE_GAIN(12, 0, 1000),
-    /** A gold or silver order may always book this share ahead, less twice its level's mean shortfall. */
-    MIN_ADVANCE_PERMILLE(500, 0, 1000),
     /** The typical daily demand, as a share of a day's headroom, above which a new market expects a shortage. */
     COLD_START_PRESSURE_PERMILLE(350, 0, 1000),
     /** The least relative change of a child's target that is signalled ahead of the gate. */

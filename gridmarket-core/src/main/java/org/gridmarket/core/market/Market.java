@@ -20,6 +20,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.pricing.SlotSupply;
@@ -71,7 +72,7 @@ final class Market {
         List<String> pathIds = new ArrayList<>(ancestorIds);
         pathIds.add(node.id());
         allocator = node.kind() == NodeKind.FEEDER
-                ? new Feeder(pathIds, boundary, quotes, context.workspace)
+                ? new Feeder(pathIds, boundary, quotes, context.workspace, FairSharePolicy::new)
                 : new Clearing(boundary, quotes, network);
         relief = new ReliefCoordinator(
                 boundary,

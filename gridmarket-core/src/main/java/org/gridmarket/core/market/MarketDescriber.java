@@ -10,7 +10,6 @@ import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.clearing.Clearing;
-import org.gridmarket.core.fairness.ScarcityOutlook;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.Ledger;
@@ -97,8 +96,10 @@ final class MarketDescriber {
 
     MarketDetail describeDetail() {
         List<Integer> shortfalls = ServiceLevel.ALL.stream()
-                .map(level -> ScarcityOutlook.computeOwnShortfallPpm(
-                        boundary, Summary.Header.toGroup(Direction.IMPORT, level.ordinal())))
+                .map(level -> Summary.Header.toGroup(Direction.IMPORT, level.ordinal()))
+                .map(group -> IntegerMath.toSharePpm(
+                        boundary.getLink().getOutgoingHeader(Summary.Header.UNSERVED_WH + group),
+                        boundary.getLink().getOutgoingHeader(Summary.Header.DEMAND_WH + group)))
                 .toList();
 
         return new MarketDetail(

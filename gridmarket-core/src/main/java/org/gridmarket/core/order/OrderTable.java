@@ -1,5 +1,6 @@
 package org.gridmarket.core.order;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Units;
@@ -11,7 +12,7 @@ import org.gridmarket.core.state.TextColumn;
 
 /**
  * The live orders of a feeder. An order is identified by its row, which is reused after the order
- * ends. Each home's orders form a linked list. Times are epoch seconds.
+ * ends. The orders of one device and side are <i>siblings</i>, and form a linked list, newest first. Times are epoch seconds.
  */
 public final class OrderTable {
     public static final int NONE = -1;
@@ -21,7 +22,7 @@ public final class OrderTable {
     private static final int DEVICE = 2;
     private static final int HOME = 3;
 
-    /** The home's next order or, in a free row, the next free row. */
+    /** The next sibling or, in a free row, the next free row. */
     private static final int NEXT = 4;
 
     private static final int ENERGY_WH = 5;
@@ -36,6 +37,15 @@ public final class OrderTable {
     private static final int UNSETTLED_UNTIL = 14;
     private static final int ID = 15;
     private static final int INLINE_ID_WORDS = 2;
+
+    /** The first column that format version 1 lacks. */
+    private static final int PREVIOUS = ID + INLINE_ID_WORDS + 1;
+
+    private static final int ARRIVAL_STAMP = PREVIOUS + 1;
+    private static final int COLUMN_COUNT = ARRIVAL_STAMP + 1;
+
+    /** The unit of an arrival stamp, with which 32 bits cover over a year. */
+    private static final int ARRIVAL_STAMP_MILLIS = 10;
 
     private static final int LEVEL_MASK = 3;
     private static final int LIVE = 4;
@@ -53,29 +63,32 @@ public final class OrderTable {
     private static final int MIN_SCATTERED_COUNT = 8;
     private static final int ORDERS_PER_SCATTERED_ORDER = 4;
 
-    private final Table orders = new Table(0, ID + INLINE_ID_WORDS + 1);
+    private final Table orders = new Table(0, COLUMN_COUNT);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
-    private final Table firstOrderByHome = new Table(0, 1);
+    private final OrderIndex index = new OrderIndex();
     private int firstFreeRow = NONE;
     private int liveCount;
 
-    /** The orders added to a home with other orders since the rows were last grouped. */
+    /** The orders added to a device with other orders since the rows were last grouped. */
     private int scatteredCount;
 
     private int queuedBuyCount;
     private int queuedSellCount;
     private int releasePendingCount;
+    private long lastArrivalMillis;
+    /** Only orders that start before this second are in their homes' live energy. */
+    private long countedUntilSecond = Long.MAX_VALUE;
 
-    public void addHome() {
-        firstOrderByHome.set(firstOrderByHome.appendRow(), 0, NONE);
+    public OrderIndex getIndex() {
+        return index;
     }
 
     /** Adds an order with no terms yet. It may move the other orders to new rows. */
-    public int add(int device, int home, String orderId, Side side) {
-        if (getFirstOfHome(home) != NONE
+    public int add(int device, int home, String orderId, Side side, long nowMillis) {
+        if (index.getFirstOrder(device, side.getDirection()) != NONE
                 && ++scatteredCount > MIN_SCATTERED_COUNT + liveCount / ORDERS_PER_SCATTERED_ORDER) {
-            groupRowsByHome();
+            groupSiblingRows();
         }
         int order = firstFreeRow;
         if (order == NONE) {
@@ -86,28 +99,46 @@ public final class OrderTable {
         orders.set(order, FLAGS, side == Side.SELL ? LIVE | SELL : LIVE);
         orders.set(order, DEVICE, device);
         orders.set(order, HOME, home);
-        orders.set(order, NEXT, getFirstOfHome(home));
-        firstOrderByHome.set(home, 0, order);
+        lastArrivalMillis = Math.max(nowMillis, lastArrivalMillis + ARRIVAL_STAMP_MILLIS);
+        orders.set(order, ARRIVAL_STAMP, toArrivalStamp(lastArrivalMillis));
+        addToIndex(order);
         ids.set(order, orderId);
         liveCount++;
         return order;
     }
 
-    /** Makes each home's rows adjacent, and their schedules too, because a command reads them all. Free rows are dropped. */
-    private void groupRowsByHome() {
+    private void addToIndex(int order) {
+        linkSiblings(order, order, getFirstSibling(order));
+        linkSiblings(order, NONE, order);
+        index.addOrderCount(getHome(order), getDirection(order), 1);
+    }
+
+    /** Makes {@code next} follow {@code previous} in the list of {@code member}. Either may be {@link #NONE}. */
+    private void linkSiblings(int member, int previous, int next) {
+        if (previous == NONE) {
+            index.setFirstOrder(getDevice(member), getDirection(member), next);
+        } else {
+            orders.set(previous, NEXT, next);
+        }
+        if (next != NONE) {
+            orders.set(next, PREVIOUS, previous);
+        }
+    }
+
+    /** Makes the rows of siblings adjacent, and their schedules too, because a command reads them all. Free rows are dropped. */
+    private void groupSiblingRows() {
         int[] oldRows = new int[liveCount];
         int count = 0;
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (isLive(order) && getNextOfHome(order) == NONE) {
-                for (int member = getFirstOfHome(getHome(order)); member != NONE; member = getNextOfHome(member)) {
+            if (isLive(order) && getNextSibling(order) == NONE) {
+                for (int member = getFirstSibling(order); member != NONE; member = getNextSibling(member)) {
                     oldRows[count++] = member;
                 }
             }
         }
         orders.selectRows(oldRows);
-        for (int order = liveCount - 1; order >= 0; order--) {
-            orders.set(order, NEXT, getNextOfHome(order) == NONE ? NONE : order + 1);
-            firstOrderByHome.set(getHome(order), 0, order);
+        for (int order = 0; order < liveCount; order++) {
+            linkSiblings(order, orders.get(order, PREVIOUS) == NONE ? NONE : order - 1, order);
         }
         schedules.compact();
         firstFreeRow = NONE;
@@ -117,15 +148,9 @@ public final class OrderTable {
     public void remove(int order) {
         setQueued(order, false);
         setReleasePending(order, false);
-        int previous = getFirstOfHome(getHome(order));
-        if (previous == order) {
-            firstOrderByHome.set(getHome(order), 0, getNextOfHome(order));
-        } else {
-            while (getNextOfHome(previous) != order) {
-                previous = getNextOfHome(previous);
-            }
-            orders.set(previous, NEXT, getNextOfHome(order));
-        }
+        countLiveEnergy(order, -1);
+        index.addOrderCount(getHome(order), getDirection(order), -1);
+        linkSiblings(order, orders.get(order, PREVIOUS), getNextSibling(order));
         orders.clearRow(order);
         orders.set(order, NEXT, firstFreeRow);
         firstFreeRow = order;
@@ -133,49 +158,71 @@ public final class OrderTable {
     }
 
     /** Returns the device's live order with {@code orderId}, or {@link #NONE}. */
-    public int find(int device, int home, String orderId) {
-        int order = getFirstOfHome(home);
-        while (order != NONE && !(getDevice(order) == device && ids.matches(order, orderId))) {
-            order = getNextOfHome(order);
+    public int find(int device, String orderId) {
+        int order = getFirstOfDevice(device);
+        while (order != NONE && !ids.matches(order, orderId)) {
+            order = getNextOfDevice(order);
         }
         return order;
     }
 
-    public int countOfDevice(int device, int home) {
+    public int countOfDevice(int device) {
         int count = 0;
-        for (int order = getFirstOfHome(home); order != NONE; order = getNextOfHome(order)) {
-            count += getDevice(order) == device ? 1 : 0;
+        for (int order = getFirstOfDevice(device); order != NONE; order = getNextOfDevice(order)) {
+            count++;
         }
         return count;
     }
 
-    public int getFirstOfHome(int home) {
-        return firstOrderByHome.get(home, 0);
+    /** Starts an iteration over the device's buys and then its sells. */
+    public int getFirstOfDevice(int device) {
+        int order = index.getFirstOrder(device, Direction.IMPORT);
+        return order != NONE ? order : index.getFirstOrder(device, Direction.EXPORT);
     }
 
-    public int getNextOfHome(int order) {
+    public int getNextOfDevice(int order) {
+        int next = getNextSibling(order);
+        return next != NONE || hasFlag(order, SELL) ? next : index.getFirstOrder(getDevice(order), Direction.EXPORT);
+    }
+
+    public boolean hasSiblings(int order) {
+        return orders.get(order, PREVIOUS) != NONE || getNextSibling(order) != NONE;
+    }
+
+    /** Starts an iteration over {@code order} and its siblings. */
+    public int getFirstSibling(int order) {
+        return index.getFirstOrder(getDevice(order), getDirection(order));
+    }
+
+    public int getNextSibling(int order) {
         return orders.get(order, NEXT);
     }
 
-    /**
-     * Iterates over the <i>parts</i> of an order's demand: {@code order} itself, then the orders of the same device and side whose
-     * windows overlap its own. Rationing treats them as one, so that splitting gains nothing.
-     *
-     * @return the part after {@code part}, or {@link #NONE}
-     */
-    public int findNextPart(int order, int part) {
-        int next = part == order ? getFirstOfHome(getHome(order)) : getNextOfHome(part);
-        while (next != NONE && (next == order || !isSameDemand(order, next))) {
-            next = getNextOfHome(next);
-        }
-        return next;
+    /** Returns a stamp of the order's placement. A later order of the feeder has a higher one, modulo 2^32. */
+    public int getArrivalStamp(int order) {
+        return orders.get(order, ARRIVAL_STAMP);
     }
 
-    private boolean isSameDemand(int order, int other) {
-        return getDevice(other) == getDevice(order)
-                && getDirection(other) == getDirection(order)
-                && getEarliestStart(other) < getDeadline(order)
-                && getEarliestStart(order) < getDeadline(other);
+    public static int toArrivalStamp(long millis) {
+        return (int) (millis / ARRIVAL_STAMP_MILLIS);
+    }
+
+    /** Restricts the homes' {@linkplain OrderIndex#getLiveWh live energy} to the orders that start before {@code untilSecond}. */
+    public void recountLiveEnergy(long untilSecond) {
+        for (int order = 0; order < getRowCount(); order++) {
+            boolean counted = getEarliestStart(order) < untilSecond;
+            if (isLive(order) && counted != (getEarliestStart(order) < countedUntilSecond)) {
+                index.addLiveWh(
+                        getHome(order), getDirection(order), counted ? getEnergyWh(order) : -getEnergyWh(order));
+            }
+        }
+        countedUntilSecond = untilSecond;
+    }
+
+    private void countLiveEnergy(int order, int sign) {
+        if (getEarliestStart(order) < countedUntilSecond) {
+            index.addLiveWh(getHome(order), getDirection(order), (long) sign * getEnergyWh(order));
+        }
     }
 
     /**
@@ -184,6 +231,7 @@ public final class OrderTable {
      */
     public void setTerms(int order, OrderTerms terms, int ratingWatts, long nowSecond) {
         long oldStart = getEnergyWh(order) == 0 ? nowSecond : Math.min(nowSecond, getEarliestStart(order));
+        countLiveEnergy(order, -1);
         orders.set(
                 order,
                 FLAGS,
@@ -197,6 +245,7 @@ public final class OrderTable {
                 order,
                 MAX_COST,
                 terms.hasLimitPrice() ? getDirection(order).getSign() * terms.limitPrice() : Integer.MAX_VALUE);
+        countLiveEnergy(order, 1);
     }
 
     public OrderTerms getTerms(int order) {
@@ -221,16 +270,14 @@ public final class OrderTable {
     }
 
     public void restoreRow(int order, int[] row) {
+        countLiveEnergy(order, -1);
         orders.copyRowFrom(order, row, 0);
+        countLiveEnergy(order, 1);
     }
 
     /** Returns the number of rows, live or free. */
     public int getRowCount() {
         return orders.getRowCount();
-    }
-
-    public boolean hasHadOrders() {
-        return getRowCount() > 0;
     }
 
     public int getLiveCount() {
@@ -317,9 +364,9 @@ public final class OrderTable {
         return orders.get(order, MAX_COST);
     }
 
-    /** Returns whether the order is not cancelled, and its limit price allows {@code cost}. */
-    public boolean acceptsCost(int order, int cost) {
-        return !isCancelled(order) && getMaxCost(order) >= cost;
+    /** Returns whether the order is not cancelled, and its limit price allows {@code price}. */
+    public boolean acceptsPrice(int order, int price) {
+        return !isCancelled(order) && getMaxCost(order) >= getDirection(order).getSign() * price;
     }
 
     /** Returns the energy that the order could take at full power from {@code fromSecond} on. */
@@ -427,7 +474,7 @@ public final class OrderTable {
     }
 
     public int prefetch() {
-        return orders.prefetch() + schedules.prefetch() + firstOrderByHome.prefetch();
+        return orders.prefetch() + schedules.prefetch() + index.prefetch();
     }
 
     public int prefetchRow(int order) {
@@ -440,18 +487,25 @@ public final class OrderTable {
     }
 
     public int prefetchAll() {
-        return orders.prefetchAll() + firstOrderByHome.prefetchAll();
+        return orders.prefetchAll() + index.prefetchAll();
     }
 
     public int prefetchSchedules() {
         return schedules.prefetchAll();
     }
 
-    public void transfer(Codec codec) {
-        orders.transfer(codec);
+    /** {@code devices} must have been transferred already. */
+    public void transfer(Codec codec, DeviceTable devices) {
+        orders.transfer(codec, PREVIOUS);
         ids.transfer(codec);
         schedules.transfer(codec);
-        firstOrderByHome.transfer(codec);
+        if (codec.getVersion() == 1) {
+            readVersionOneLists(codec, devices);
+        } else {
+            index.transfer(codec);
+            lastArrivalMillis = codec.transfer(lastArrivalMillis);
+            countedUntilSecond = codec.transfer(countedUntilSecond);
+        }
         firstFreeRow = codec.transfer(firstFreeRow);
         liveCount = codec.transfer(liveCount);
         scatteredCount = codec.transfer(scatteredCount);
@@ -460,7 +514,30 @@ public final class OrderTable {
         releasePendingCount = codec.transfer(releasePendingCount);
     }
 
+    /** Format version 1 has one list for each home, newest first, and no arrival stamps. */
+    private void readVersionOneLists(Codec codec, DeviceTable devices) {
+        Table firstOrderByHome = new Table(0, 1);
+        firstOrderByHome.transfer(codec);
+        for (int device = 0; device < devices.getDeviceCount(); device++) {
+            index.addDevice(devices.getHome(device));
+        }
+        IntArrayList stack = new IntArrayList();
+        for (int home = 0; home < firstOrderByHome.getRowCount(); home++) {
+            for (int order = firstOrderByHome.get(home, 0); order != NONE; order = orders.get(order, NEXT)) {
+                stack.push(order);
+            }
+        }
+        while (!stack.isEmpty()) {
+            int order = stack.popInt();
+            addToIndex(order);
+            countLiveEnergy(order, 1);
+            long arrivalSecond = getWaitingSince(order) == 0 ? getEarliestStart(order) : getWaitingSince(order);
+            orders.set(order, ARRIVAL_STAMP, toArrivalStamp(arrivalSecond * 1000));
+        }
+    }
+
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, orders, ids, schedules, firstOrderByHome);
+        Collections.addAll(objects, this, orders, ids, schedules);
+        index.collectHotObjects(objects);
     }
 }

@@ -23,9 +23,6 @@ public final class Horizon {
     public static final int MAX_SLOT_COUNT = 72 * 12 + 1;
 
     private static final int REVIEW_SECONDS = 300;
-    private static final Parameter[] OPEN_SHARES = {
-        Parameter.GOLD_OPEN_PERMILLE, Parameter.SILVER_OPEN_PERMILLE, Parameter.BRONZE_OPEN_PERMILLE
-    };
 
     private final Rules rules;
     private final ShardClock clock;
@@ -150,24 +147,13 @@ public final class Horizon {
         return getStartSecond(slot) <= gateSecond + REVIEW_SECONDS;
     }
 
-    /** Returns whether {@code second} lies at least the gate's lead time after the next periodic review. */
-    public boolean isAfterNextGate(long second) {
-        return second >= gateSecond + REVIEW_SECONDS;
-    }
-
     public int countRankedSlots() {
         return countSlotsBefore(gateSecond + REVIEW_SECONDS + 1);
     }
 
-    /** Returns the part of {@code watts} that {@code level} may book now. The rest is the holdback. */
-    public long applyHoldback(long watts, int slot, int level) {
-        long leadSeconds = getStartSecond(slot) - gateSecond;
-        if (leadSeconds <= 0 || watts <= 0) {
-            return watts;
-        }
-        long rampSeconds = rules.get(Parameter.HOLDBACK_MINUTES) * 60L;
-        long heldWatts = watts * (IntegerMath.PERMILLE - rules.get(OPEN_SHARES[level])) / IntegerMath.PERMILLE;
-        return watts - (leadSeconds >= rampSeconds ? heldWatts : heldWatts * leadSeconds / rampSeconds);
+    /** Returns the time from the last review to the slot's gate, which is not positive once that is reached. */
+    public long getSecondsToGate(int slot) {
+        return getStartSecond(slot) - gateSecond;
     }
 
     /** Returns the market time of the next review or slot boundary. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rank the order's priority; a higher rank is served first
  * @param queuedAheadCount the feeder's queued orders on the same side with a higher rank
  * @param homeShortfallPpm the home's decayed unserved share, in parts per million; negative after a penalty
- * @param levelShortfallPpm the mean of that figure for the order's level behind the binding node
+ * @param levelShortfallPpm the mean of that figure for the order's level on its feeder
  * @param advanceLimitWh how much the order may book ahead of the gate in slots where a shortage is expected
  * @param countedWh the part of the order's energy that is within its home's demand cap, and so earns rank
  * @param slots the slots of the order's window inside the horizon
@@ -43,6 +43,8 @@ public record Explanation(
         NO_HEADROOM,
         /** The remaining headroom opens to this service level nearer the gate. */
         HOLDBACK,
-        ADVANCE_SHARE
+        ADVANCE_SHARE,
+        /** The window covers only part of a scarce slot, which is left to orders that cover all of it until the gate. */
+        PART_SLOT
     }
 }

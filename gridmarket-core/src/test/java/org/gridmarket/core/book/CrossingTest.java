@@ -17,6 +17,7 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -41,7 +42,8 @@ class CrossingTest {
             }
             return 0;
         });
-        Feeder feeder = new Feeder(List.of("feeder"), boundary, new QuoteHistory(boundary), workspace);
+        Feeder feeder =
+                new Feeder(List.of("feeder"), boundary, new QuoteHistory(boundary), workspace, FairSharePolicy::new);
         placeOrder(feeder, "buyer", Side.BUY, OrderTerms.NO_LIMIT_PRICE);
         placeOrder(feeder, "limited-seller", Side.SELL, -28);
 

@@ -36,6 +36,26 @@ class ExplanationTest {
     }
 
     @Test
+    void yieldedPartSlotsAreNamed() {
+        TestGrid scarceGrid =
+                GridBuilder.describeFeeder(20_000).useDefaultPolicy().build();
+        long offsetMillis = 12 * TestGrid.MINUTE_MILLIS;
+        scarceGrid.place(
+                "a",
+                buy(8000)
+                        .withPower(7000)
+                        .withWindow(TestGrid.toSlotMillis(3) + offsetMillis, TestGrid.toSlotMillis(6) - offsetMillis));
+        scarceGrid.runPriceRounds();
+
+        assertThat(scarceGrid.explainOrder("a").slots())
+                .extracting(Explanation.Slot::bookedWatts, Explanation.Slot::constraint)
+                .containsExactly(
+                        tuple(0, Explanation.Constraint.PART_SLOT),
+                        tuple(7000, Explanation.Constraint.MAX_POWER),
+                        tuple(0, Explanation.Constraint.PART_SLOT));
+    }
+
+    @Test
     void unknownOrderOrDeviceHasNoExplanation() {
         assertThat(grid.explainOrder("a")).isNull();
         assertThat(grid.getQueries("feeder").findExplanation("absent", "order")).isNull();

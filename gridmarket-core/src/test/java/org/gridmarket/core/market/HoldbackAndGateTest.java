@@ -18,10 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HoldbackAndGateTest {
     private static GridBuilder setHoldback(GridBuilder builder) {
-        return builder.set(Parameter.GOLD_OPEN_PERMILLE, 850)
-                .set(Parameter.SILVER_OPEN_PERMILLE, 700)
-                .set(Parameter.BRONZE_OPEN_PERMILLE, 550)
-                .set(Parameter.HOLDBACK_MINUTES, 240);
+        return builder.set(Parameter.HOLDBACK_PERMILLE, 150);
     }
 
     @ParameterizedTest

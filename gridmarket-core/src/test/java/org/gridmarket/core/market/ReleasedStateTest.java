@@ -60,8 +60,11 @@ class ReleasedStateTest {
             String deviceId = row.get("device_id");
             var explanation = findQueries(deviceId).findExplanation(deviceId, row.get("order_id"));
             assertThat(explanation.order().filledWh()).isEqualTo(Long.parseLong(row.get("filled_wh")));
-            assertThat(explanation.homeShortfallPpm())
-                    .isCloseTo(Integer.parseInt(row.get("home_shortfall_ppm")), within(1000));
+            // This home has no unserved energy. 0.1.0 showed a prior from the substation's mean, where the feeder's
+            // mean is 0.
+            int expectedPpm =
+                    deviceId.equals("north-2-home-0-ev") ? 0 : Integer.parseInt(row.get("home_shortfall_ppm"));
+            assertThat(explanation.homeShortfallPpm()).isCloseTo(expectedPpm, within(1000));
         });
     }
 

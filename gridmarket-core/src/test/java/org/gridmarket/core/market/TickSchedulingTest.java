@@ -41,9 +41,8 @@ class TickSchedulingTest {
 
     @Test
     void gateOpensOverSeveralTicksAtEveryFeeder() {
-        TestGrid grid = describeFeeders(6000, 1)
-                .set(Parameter.BRONZE_OPEN_PERMILLE, 500)
-                .build();
+        TestGrid grid =
+                describeFeeders(6000, 1).set(Parameter.HOLDBACK_PERMILLE, 170).build();
         grid.listDeviceIds().forEach(deviceId -> grid.place(deviceId, buy(5000).withLevel(ServiceLevel.BRONZE)));
         grid.advanceTo(TestGrid.toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS - 1);
         assertThat(countFeedersWithFlow(grid, 6000)).isZero();

@@ -2,14 +2,19 @@ package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.RefusalReason;
@@ -81,6 +86,39 @@ class VersionedQuoteTest {
 
         assertThat(grid.getDevice("a").orders()).isEqualTo(expectedOrders);
         assertThat(grid.listSettlement()).isEqualTo(expectedSettlement);
+    }
+
+    /** The home's shortfall lets it book ahead in full, until the amendment withdraws demand and the penalty lowers it. */
+    @Test
+    void amendmentFillsWholeDespiteItsOwnWithdrawalPenalty() {
+        TestGrid scarceGrid = GridBuilder.describeFeeder(200_000)
+                .useDefaultPolicy()
+                .set(Parameter.HORIZON_HOURS, 24)
+                .set(Parameter.COLD_START_PRESSURE_PERMILLE, 1000)
+                .setSuppliedHours(40)
+                .build();
+        scarceGrid.enrolDevice(new Device("tank", "tank", "feeder", DeviceKind.HOT_WATER, 3000, 0));
+        scarceGrid.place("a", buy(45_000).withPower(100_000).withSlots(0, 0));
+        scarceGrid.advanceThroughGates(1);
+        scarceGrid.setLimits("feeder", 0, 0);
+        scarceGrid.submit("tank", Action.PLACE, "unserved", buy(5000).withSlots(1, 4), Command.NO_QUOTE);
+        scarceGrid.advanceThroughGates(10);
+        scarceGrid.apply(new Operation.SetLimit("feeder", toSlotMillis(10), toSlotMillis(18), 3000, 0));
+        scarceGrid.place("tank", buy(30_000).withSlots(10, 21));
+        scarceGrid.advanceThroughGates(18);
+        scarceGrid.apply(new Operation.SetLimit("feeder", toSlotMillis(22), toSlotMillis(60), 30_000, 0));
+        scarceGrid.runPriceRounds();
+        int oldShortfallPpm = scarceGrid.explainOrder("tank").homeShortfallPpm();
+
+        RecordedEvent decision = scarceGrid.submit(
+                "tank",
+                Action.AMEND,
+                TestGrid.ORDER_ID,
+                buy(13_000).withSlots(10, 32),
+                scarceGrid.getQuote("feeder").version());
+
+        assertThat(decision.status()).isEqualTo(OrderStatus.FILLED);
+        assertThat(scarceGrid.explainOrder("tank").homeShortfallPpm()).isLessThan(oldShortfallPpm);
     }
 
     @Test

@@ -38,10 +38,7 @@ class FeederEquivalenceTest {
         grid = GridBuilder.describeFeeder(0)
                 .addDevices("feeder", "d", "e", "f")
                 .set(Parameter.MAX_CURVE_RENT, ReferenceSlot.MAX_RENT)
-                .set(Parameter.HOLDBACK_MINUTES, ReferenceSlot.HOLDBACK_SECONDS / 60)
-                .set(Parameter.GOLD_OPEN_PERMILLE, ReferenceSlot.OPEN_PERMILLE_BY_LEVEL.get(0))
-                .set(Parameter.SILVER_OPEN_PERMILLE, ReferenceSlot.OPEN_PERMILLE_BY_LEVEL.get(1))
-                .set(Parameter.BRONZE_OPEN_PERMILLE, ReferenceSlot.OPEN_PERMILLE_BY_LEVEL.get(2))
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
                 .set(Parameter.PRICE_CAP, Limits.MAX_PRICE)
                 .set(Parameter.PRICE_FLOOR, -Limits.MAX_PRICE)
                 .build();

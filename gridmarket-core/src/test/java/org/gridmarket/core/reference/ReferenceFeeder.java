@@ -69,16 +69,16 @@ final class ReferenceFeeder {
         return released;
     }
 
-    /** Keeps what fits the window and the power, then drops the dearest energy until the rest fits the order's. */
+    /** Keeps what fits the window and the power, then drops the most expensive energy until the rest fits the order's. */
     private Map<Fill, Long> planKeptWatts(String deviceId, TestOrder order) {
         Map<Fill, Long> keptWatts = new HashMap<>();
-        List<Fill> dearestFirst = listFills(deviceId);
-        dearestFirst.forEach(fill -> keptWatts.put(
+        List<Fill> fillsByDescendingCost = listFills(deviceId);
+        fillsByDescendingCost.forEach(fill -> keptWatts.put(
                 fill, order.energyWh() > 0 && isInWindow(fill, order) ? Math.min(fill.watts, order.watts()) : 0));
-        dearestFirst.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
-        Collections.reverse(dearestFirst);
-        for (Fill fill : dearestFirst) {
-            long excessWh = dearestFirst.stream()
+        fillsByDescendingCost.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
+        Collections.reverse(fillsByDescendingCost);
+        for (Fill fill : fillsByDescendingCost) {
+            long excessWh = fillsByDescendingCost.stream()
                             .mapToLong(kept -> kept.toEnergyWh(keptWatts.get(kept)))
                             .sum()
                     - order.energyWh();
@@ -123,9 +123,16 @@ final class ReferenceFeeder {
         }
         return listFills(deviceId).stream()
                 .filter(fill -> isInWindow(fill, order)
+                        && !yieldsPartSlot(order, fill.slot)
                         && computeHeadroomWatts(fill.slot, order) >= fill.slot.getMinOfferWatts())
                 .sorted(Comparator.comparingLong(fill -> fill.slot.computeNextCost(order.side())))
                 .toList();
+    }
+
+    private boolean yieldsPartSlot(TestOrder order, ReferenceSlot slot) {
+        boolean startsLate = order.startMillis() / 1000 > Math.max(nowSecond, slot.startSecond);
+        boolean endsEarly = order.endMillis() / 1000 < slot.endSecond && !slot.isRanked();
+        return (startsLate || endsEarly) && slot.isFull(order.side());
     }
 
     private void addEmptyFill(String deviceId, Side side, ReferenceSlot slot, long startSecond, long endSecond) {

@@ -10,8 +10,8 @@ import org.gridmarket.core.order.Side;
 /** The price and headroom of one half hour at a feeder that has no parent. It prices one Wh at a time. */
 final class ReferenceSlot {
     static final int MAX_RENT = 9800;
-    static final int HOLDBACK_SECONDS = 7200;
-    static final List<Integer> OPEN_PERMILLE_BY_LEVEL = List.of(850, 700, 550);
+    private static final int HOLDBACK_SECONDS = 14_400;
+    private static final List<Integer> OPEN_PERMILLE_BY_LEVEL = List.of(850, 700, 550);
 
     final long startSecond;
     final long endSecond;
@@ -37,6 +37,17 @@ final class ReferenceSlot {
     long computeOpenWatts(Side side, ServiceLevel level) {
         long heldWatts = getLimitWatts(side) * (1000 - OPEN_PERMILLE_BY_LEVEL.get(level.ordinal())) / 1000;
         return getLimitWatts(side) - heldWatts * Math.min(secondsToGate, HOLDBACK_SECONDS) / HOLDBACK_SECONDS;
+    }
+
+    /** Returns whether the net energy has reached the last step of the rent curve. */
+    boolean isFull(Side side) {
+        long allowanceWh = getLimitWatts(side) / 2;
+        return secondsToGate > 0
+                && allowanceWh - (side == Side.BUY ? netImportWh : -netImportWh) <= allowanceWh * 3 / 70;
+    }
+
+    boolean isRanked() {
+        return secondsToGate <= 300;
     }
 
     /** Returns the least headroom that the feeder offers. */

@@ -34,7 +34,7 @@ enum PlantedFault {
 
     /** The snapshot holds zeros in place of the homes' history. */
     HISTORY_DROPPED_FROM_SNAPSHOT(
-            "fairness/ShortfallHistory.java",
+            "policy/HomeAccounts.java",
             "homes\\.transfer\\(codec\\)",
             "(codec.isReading() ? homes : new Table(homes.getRowCount(), homes.getColumnCount())).transfer(codec)"),
 

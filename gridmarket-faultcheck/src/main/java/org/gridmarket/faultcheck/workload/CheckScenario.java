@@ -109,13 +109,13 @@ public final class CheckScenario implements Scenario {
     }
 
     /**
-     * Lets every order book ahead, so that most decisions change a schedule. Gold has no holdback, so that a herd can
+     * Lets every order book ahead, so that most decisions change a schedule. There is no holdback, so that a herd can
      * buy a distant slot's whole allowance.
      */
     @Override
     public MarketParameters getParameters() {
         return MarketParameters.DEFAULTS.withValues(
-                Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L, Parameter.GOLD_OPEN_PERMILLE.getKey(), 1000L));
+                Map.of(Parameter.ADVANCE_SHARE_GAIN.getKey(), 0L, Parameter.HOLDBACK_PERMILLE.getKey(), 0L));
     }
 
     @Override

@@ -686,7 +686,7 @@ components:
         bookedKw: {type: number}
         constraint: {$ref: "#/components/schemas/Constraint"}
         bindingMarketId: {type: string}
-    Constraint: {type: string, enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share]}
+    Constraint: {type: string, enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share, part_slot]}
     Statement:
       type: object
       required: [homeId, energyKwh, amountGbp, lines]

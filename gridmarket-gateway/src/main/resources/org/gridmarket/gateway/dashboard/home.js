@@ -16,6 +16,7 @@ const CONSTRAINT_DESCRIPTIONS = {
   no_headroom: "No headroom",
   holdback: "Headroom is held back until nearer the slot",
   advance_share: "The home has booked its advance share",
+  part_slot: "The window covers only part of a scarce slot",
 };
 
 /** @param {import("./route.js").Route} route */

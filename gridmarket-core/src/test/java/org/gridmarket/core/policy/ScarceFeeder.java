@@ -1,4 +1,4 @@
-package org.gridmarket.core.fairness;
+package org.gridmarket.core.policy;
 
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -142,13 +142,7 @@ final class ScarceFeeder {
     }
 
     long sumEnergyWh(String deviceId) {
-        return sumEnergyWh(grid, deviceId);
-    }
-
-    static long sumEnergyWh(TestGrid grid, String deviceId) {
-        return grid.listEvents(deviceId).stream()
-                .mapToLong(RecordedEvent::sumEnergyWh)
-                .sum();
+        return grid.sumEnergyWh(deviceId);
     }
 
     long sumAmounts(String deviceId) {

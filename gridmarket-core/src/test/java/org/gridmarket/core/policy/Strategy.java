@@ -1,9 +1,9 @@
-package org.gridmarket.core.fairness;
+package org.gridmarket.core.policy;
 
-import static org.gridmarket.core.fairness.ScarceFeeder.DEMAND_WH;
-import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
-import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
-import static org.gridmarket.core.fairness.ScarceFeeder.WINDOW_SLOT_COUNT;
+import static org.gridmarket.core.policy.ScarceFeeder.DEMAND_WH;
+import static org.gridmarket.core.policy.ScarceFeeder.SLOT_WH;
+import static org.gridmarket.core.policy.ScarceFeeder.SUBJECT_ID;
+import static org.gridmarket.core.policy.ScarceFeeder.WINDOW_SLOT_COUNT;
 
 import java.util.function.UnaryOperator;
 import org.gridmarket.core.fixture.TestGrid;

@@ -1,15 +1,15 @@
-package org.gridmarket.core.fairness;
+package org.gridmarket.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.gridmarket.core.fairness.ScarceFeeder.DEMAND_WH;
-import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
-import static org.gridmarket.core.fairness.ScarceFeeder.SUBJECT_ID;
+import static org.gridmarket.core.policy.ScarceFeeder.DEMAND_WH;
+import static org.gridmarket.core.policy.ScarceFeeder.SLOT_WH;
+import static org.gridmarket.core.policy.ScarceFeeder.SUBJECT_ID;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.gridmarket.core.fairness.ScarceFeeder.Population;
+import org.gridmarket.core.policy.ScarceFeeder.Population;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -1,22 +1,20 @@
-package org.gridmarket.core.fairness;
+package org.gridmarket.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.gridmarket.core.fairness.ScarceFeeder.CONTROL_IDS;
-import static org.gridmarket.core.fairness.ScarceFeeder.DEMAND_WH;
-import static org.gridmarket.core.fairness.ScarceFeeder.SLOT_WH;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.policy.ScarceFeeder.CONTROL_IDS;
+import static org.gridmarket.core.policy.ScarceFeeder.DEMAND_WH;
+import static org.gridmarket.core.policy.ScarceFeeder.SLOT_WH;
 
-import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
-import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
@@ -35,7 +33,6 @@ class RationingTest {
     private static TestGrid createFullFeeder() {
         TestGrid grid = GridBuilder.describeFeeder(100_000)
                 .set(Parameter.SILVER_WEIGHT, 4)
-                .set(Parameter.MIN_BRONZE_SHARE_PERMILLE, 0)
                 .build();
         grid.place("a", buy(45_000).withPower(100_000).withSlots(0, 0));
         grid.advanceTo(toSlotMillis(1));
@@ -123,35 +120,6 @@ class RationingTest {
         assertThat(placeAndExplain(grid, "b", PROBE).homeShortfallPpm()).isZero();
     }
 
-    /**
-     * The level is served 90%. An order gets 1 kWh in the first slot of its window, and is then cancelled. If that energy is recorded, it
-     * lowers the home's shortfall below the level's.
-     */
-    @ParameterizedTest
-    @CsvSource({"5000, 4, false, true", "5000, 2, false, false", "1050, 4, false, false", "5000, 4, true, false"})
-    void onlyAnEarlyCancelBelowTheLevelShareWithNoReplacementIsExempt(
-            long energyWh, int slotCount, boolean isReplaced, boolean expectedExempt) {
-        TestGrid grid = expireUnserved(buy(5000));
-        grid.setLimits("feeder", 2000, 0);
-        grid.setPrice("feeder", 2, ENERGY_PRICE - 1);
-        grid.runPriceRounds();
-        grid.place("c", buy(energyWh).withSlots(2, 1 + slotCount));
-        grid.advanceTo(toSlotMillis(3));
-        grid.cancel("c");
-        grid.getShards().forEach(TestShard::restart);
-        if (isReplaced) {
-            TestOrder replacement = buy(1000).withSlots(3, 8).withLimitPrice(0);
-            grid.submit("c", Action.PLACE, "replacement", replacement, Command.NO_QUOTE);
-        }
-        grid.advanceTo(toSlotMillis(7));
-        grid.advanceTo(toSlotMillis(10));
-
-        Explanation explanation = placeAndExplain(grid, "c", PROBE.withSlots(11, 11));
-
-        assertThat(explanation.homeShortfallPpm() > explanation.levelShortfallPpm() * 0.9)
-                .isEqualTo(expectedExempt);
-    }
-
     /** Each order gets 1 kWh of 20 before it is cancelled. The device's typical day is 5 kWh. */
     @ParameterizedTest
     @CsvSource({"true, 1, false", "true, 8, true", "false, 8, false"})
@@ -187,15 +155,13 @@ class RationingTest {
                 .isLessThan(grid.explainOrder("a").rank());
     }
 
-    /** The limit covers 30% of the two homes' demand. Without a minimum, the odds of their shortfalls differ by the weight. */
+    /** The limit covers 30% of the two homes' demand. The odds of their shortfalls differ by the weight. */
     @ParameterizedTest
-    @CsvSource({"0, 0.60", "800, 0.80"})
-    void bronzeGetsItsMinimumOfTheSilverShareOnASiblingFeeder(long minSharePermille, double expectedRatio) {
+    @CsvSource({"2, 0.60", "1, 1.00"})
+    void silverWeightSetsTheBronzeShareOnASiblingFeeder(long silverWeight, double expectedRatio) {
         TestGrid grid = GridBuilder.describeTree(100_000, 6000, 100_000)
-                .set(Parameter.SILVER_WEIGHT, 2)
-                .set(Parameter.MIN_BRONZE_SHARE_PERMILLE, minSharePermille)
+                .set(Parameter.SILVER_WEIGHT, silverWeight)
                 .set(Parameter.ADVANCE_SHARE_GAIN, 1000)
-                .set(Parameter.MIN_ADVANCE_PERMILLE, 0)
                 .setSuppliedHours(30)
                 .build();
         for (int slot = 1; slot <= 45; slot++) {
@@ -205,30 +171,7 @@ class RationingTest {
             grid.advanceTo(toSlotMillis(slot));
         }
 
-        assertThat(ScarceFeeder.sumEnergyWh(grid, "c") / (double) ScarceFeeder.sumEnergyWh(grid, "a"))
-                .isCloseTo(expectedRatio, within(0.08));
-    }
-
-    /** One slot at full power is 2 kWh. The level has been served 90% or 45%. */
-    @ParameterizedTest
-    @CsvSource({"5000, 4000, 2000, 0", "55000, 4000, 1000, 1000", "55000, 8000, 2000, 2000"})
-    void queueServesASlotInStepsOnlyInADeepShortage(
-            long unservedWh, long limitWatts, long expectedFirstWh, long expectedSecondWh) {
-        TestGrid grid = createFullFeeder();
-        grid.place("b", buy(unservedWh).withPower(100_000).withSlots(1, 2));
-        List<String> deviceIds = List.of("first", "second");
-        for (String deviceId : deviceIds) {
-            grid.enrolDevice(new Device(deviceId, deviceId, "feeder", DeviceKind.EV, 4000, 0));
-            grid.place(deviceId, buy(2000).withSlots(4, 4));
-        }
-        grid.advanceTo(toSlotMillis(4) - TestGrid.MINUTE_MILLIS);
-
-        grid.setLimits("feeder", limitWatts, 0);
-        grid.runPriceRounds();
-
-        assertThat(deviceIds)
-                .map(id -> grid.getLastEvent(id).filledWh())
-                .containsExactlyInAnyOrder(expectedFirstWh, expectedSecondWh);
+        assertThat(grid.sumEnergyWh("c") / (double) grid.sumEnergyWh("a")).isCloseTo(expectedRatio, within(0.08));
     }
 
     @Test

@@ -1,10 +1,9 @@
-package org.gridmarket.core.fairness;
+package org.gridmarket.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
@@ -21,25 +20,18 @@ class DemandCapTest {
     /** A tank of 3 kW typically needs 5 kWh a day. The subject orders 100 kWh. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "equal neighbours,          1, 10, 12000,   0,  3000,  12000",
-        "varied neighbours,         1, 10, 12000, 1000, 3000,  81000",
-        "many varied neighbours,    1, 100, 12000, 100, 3000,  41000",
-        "twice the rating,          1, 10, 12000,   0,  6000,  24000",
-        "neighbours order little,   1, 10,   100,   0,  3000,  10000",
-        "too few neighbours,        1,  6, 12000,   0,  3000, 100000",
-        "cap_demand is 0,           0, 10, 12000,   0,  3000, 100000"
+        "equal neighbours,          10, 12000,   0,  3000,  12000",
+        "varied neighbours,         10, 12000, 1000, 3000,  81000",
+        "many varied neighbours,    100, 12000, 100, 3000,  41000",
+        "twice the rating,          10, 12000,   0,  6000,  24000",
+        "neighbours order little,   10,   100,   0,  3000,  10000",
+        "too few neighbours,         6, 12000,   0,  3000, 100000"
     })
     void countedEnergyFollowsTheNeighboursDemand(
-            String name,
-            int capDemand,
-            int neighbourCount,
-            long lowestWh,
-            long stepWh,
-            long ratingWatts,
-            long expectedWh) {
-        TestGrid grid = GridBuilder.describeFeeder(0)
-                .set(Parameter.CAP_DEMAND, capDemand)
-                .build();
+            String name, int neighbourCount, long lowestWh, long stepWh, long ratingWatts, long expectedWh) {
+
+        TestGrid grid = GridBuilder.describeFeeder(0).build();
+
         for (int index = 0; index < neighbourCount; index++) {
             enrolAndPlace(grid, "neighbour-" + index, 3000, lowestWh + index * stepWh);
         }

@@ -1,0 +1,103 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.Explanation.Constraint;
+
+/**
+ * Decides whether an order may book a slot now, and at what cost it compares with its other slots. Matching, the check of a
+ * named quote and explanations all use this one evaluation. It holds scratch values of the loaded order.
+ */
+final class SlotEvaluator {
+    private final Book book;
+    private final OrderTable orders;
+    private final Offers offers;
+    private final HomeBookings homeBookings;
+
+    private int order;
+    private Direction direction = Direction.IMPORT;
+    private int level;
+    private int firstSlot;
+    private int lastSlot;
+    private long quoteVersion;
+    private boolean othersWait;
+    private int cost;
+
+    SlotEvaluator(Book book) {
+        this.book = book;
+        orders = book.orders;
+        offers = book.offers;
+        homeBookings = book.workspace.homeBookings;
+    }
+
+    /**
+     * Selects the order to evaluate, and loads its {@link HomeBookings}.
+     *
+     * @param othersWait whether orders of lower rank are yet to be served, so that the order yields part slots at the gate too
+     */
+    void loadOrder(int order, long quoteVersion, boolean othersWait) {
+        this.order = order;
+        this.quoteVersion = quoteVersion;
+        this.othersWait = othersWait;
+        direction = orders.getDirection(order);
+        level = orders.getLevel(order);
+        firstSlot = book.horizon.getSlot(book.getWindowStart(order));
+        lastSlot = book.getEndSlot(order) - 1;
+        homeBookings.load(book, order);
+    }
+
+    /**
+     * Returns what keeps the order from booking {@code slot}. After {@link Constraint#NONE}, {@link #getCost} is that of the slot.
+     *
+     * @param deferred whether the order has reached its advance limit
+     */
+    Constraint evaluateSlot(int slot, boolean deferred) {
+        int row = Horizon.toRow(slot, direction);
+        if (!offers.isOpenTo(row, level)) {
+            return findHeadroomConstraint(row);
+        }
+        cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
+        if (cost > getMaxCost(slot)) {
+            return Constraint.LIMIT_PRICE;
+        }
+        boolean limited = offers.isLimitedByAdvanceShare(row);
+        if (limited && deferred) {
+            return Constraint.ADVANCE_SHARE;
+        }
+        if ((slot == firstSlot || slot == lastSlot)
+                && (othersWait || !book.horizon.hasReachedGate(slot))
+                && book.yieldsPartSlot(order, row)) {
+            return Constraint.PART_SLOT;
+        }
+        cost += limited ? book.policy.computeShadowPrice(order, row) : 0;
+        return Constraint.NONE;
+    }
+
+    private Constraint findHeadroomConstraint(int row) {
+        if (!book.boundary.isOpen(row)) {
+            return Constraint.NOT_OPEN;
+        }
+        return offers.getFreeWatts(row) == 0 || book.horizon.hasReachedGate(Horizon.toSlot(row))
+                ? Constraint.NO_HEADROOM
+                : Constraint.HOLDBACK;
+    }
+
+    /** Returns the cost of one Wh plus the shadow price. */
+    int getCost() {
+        return cost;
+    }
+
+    /** Returns the highest cost that the order's limit price and its named quote allow in {@code slot}. */
+    int getMaxCost(int slot) {
+        if (quoteVersion == Command.NO_QUOTE) {
+            return orders.getMaxCost(order);
+        }
+        int price = book.quotes.getPrice(quoteVersion, slot);
+        return price == Boundary.NO_PRICE
+                ? Integer.MIN_VALUE
+                : Math.min(orders.getMaxCost(order), direction.getSign() * price);
+    }
+}

@@ -1,2 +1,0 @@
-/** Shortfall history, ranks and advance shares. */
-package org.gridmarket.core.fairness;

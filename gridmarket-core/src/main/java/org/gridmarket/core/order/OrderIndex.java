@@ -1,0 +1,102 @@
+package org.gridmarket.core.order;
+
+import java.util.Collections;
+import java.util.List;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+
+/** Finds a device's live orders and a home's devices, and holds each home's totals, so that no command reads all of a home's orders. */
+public final class OrderIndex {
+    /** By direction. */
+    private static final int FIRST_ORDER = 0;
+
+    private static final int NEXT_DEVICE = 2;
+
+    private static final int FIRST_DEVICE = 0;
+    private static final int DEVICE_COUNT = 1;
+    /** By direction. */
+    private static final int ORDER_COUNT = 2;
+    /** By direction, a long. */
+    private static final int LIVE_WH = 4;
+
+    private final Table devices = new Table(0, NEXT_DEVICE + 1);
+    private final Table homes = new Table(0, LIVE_WH + 4);
+
+    /** Appends a device to {@code home}, which is an existing home or the next one. */
+    public void addDevice(int home) {
+        if (home == homes.getRowCount()) {
+            homes.set(homes.appendRow(), FIRST_DEVICE, OrderTable.NONE);
+        }
+        int device = devices.appendRow();
+        setFirstOrder(device, Direction.IMPORT, OrderTable.NONE);
+        setFirstOrder(device, Direction.EXPORT, OrderTable.NONE);
+        devices.set(device, NEXT_DEVICE, getFirstDevice(home));
+        homes.set(home, FIRST_DEVICE, device);
+        homes.add(home, DEVICE_COUNT, 1);
+    }
+
+    public int getFirstDevice(int home) {
+        return homes.get(home, FIRST_DEVICE);
+    }
+
+    /** Returns the next device of the same home, or {@link OrderTable#NONE}. */
+    public int getNextDevice(int device) {
+        return devices.get(device, NEXT_DEVICE);
+    }
+
+    public int getDeviceCount(int home) {
+        return homes.get(home, DEVICE_COUNT);
+    }
+
+    /** Returns the device's newest order in {@code direction}, or {@link OrderTable#NONE}. */
+    public int getFirstOrder(int device, Direction direction) {
+        return devices.get(device, FIRST_ORDER + direction.getIndex());
+    }
+
+    void setFirstOrder(int device, Direction direction, int order) {
+        devices.set(device, FIRST_ORDER + direction.getIndex(), order);
+    }
+
+    public int getOrderCount(int home, Direction direction) {
+        return homes.get(home, ORDER_COUNT + direction.getIndex());
+    }
+
+    void addOrderCount(int home, Direction direction, int count) {
+        homes.add(home, ORDER_COUNT + direction.getIndex(), count);
+    }
+
+    /** Returns the energy of the home's live orders, except those that {@link OrderTable#recountLiveEnergy} leaves out. */
+    public long getLiveWh(int home, Direction direction) {
+        return homes.getLong(home, LIVE_WH + 2 * direction.getIndex());
+    }
+
+    void addLiveWh(int home, Direction direction, long energyWh) {
+        homes.addLong(home, LIVE_WH + 2 * direction.getIndex(), energyWh);
+    }
+
+    int prefetch() {
+        return devices.prefetch() + homes.prefetch();
+    }
+
+    public int prefetchDevice(int device) {
+        return devices.prefetchRow(device);
+    }
+
+    public int prefetchHome(int home) {
+        return homes.prefetchRow(home);
+    }
+
+    int prefetchAll() {
+        return devices.prefetchAll() + homes.prefetchAll();
+    }
+
+    void transfer(Codec codec) {
+        devices.transfer(codec);
+        homes.transfer(codec);
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, devices, homes);
+    }
+}

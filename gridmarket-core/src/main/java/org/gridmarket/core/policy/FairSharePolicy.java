@@ -1,0 +1,273 @@
+package org.gridmarket.core.policy;
+
+import java.util.Collections;
+import java.util.List;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** The allocation rules of docs/market-rules.md, which give the homes of a service level equal shares of their demand over time. */
+public final class FairSharePolicy implements AllocationPolicy {
+    /** The layout of {@link #transfer}. It can change without {@link Codec#FORMAT_VERSION}. Version 1 stored no number. */
+    private static final int STATE_VERSION = 2;
+
+    /** A gold or silver order may always book this share ahead, less {@link #SHORTFALL_MULTIPLE} times its level's shortfall. */
+    private static final int MIN_ADVANCE_PPM = 500_000;
+
+    /** A home may book ahead in full once its shortfall is this multiple of its level's. */
+    private static final int SHORTFALL_MULTIPLE = 2;
+
+    /** In a cold start, the shadow price falls to zero over this time before an order's deadline. */
+    private static final int COLD_RAMP_SECONDS = 43_200;
+
+    /** The result of {@link #beginRevision} while the level has no shortfall, so that inflating an order gains nothing. */
+    private static final int UNTRACKED_CLAIM = -1;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Rules rules;
+    private final DeviceTable devices;
+    private final OrderTable orders;
+    private final HomeAccounts accounts = new HomeAccounts();
+    private final Shortfalls shortfalls;
+    private final DemandCap demandCap;
+    private final WithdrawalPenalty withdrawalPenalty;
+    private final ScarcityForecast scarcity;
+    private final ColdStart coldStart;
+
+    public FairSharePolicy(Boundary boundary, DeviceTable devices, OrderTable orders) {
+        this.devices = devices;
+        this.orders = orders;
+        this.boundary = boundary;
+        horizon = boundary.getHorizon();
+        rules = horizon.getRules();
+        shortfalls = new Shortfalls(orders, accounts);
+        demandCap = new DemandCap(orders, accounts);
+        withdrawalPenalty = new WithdrawalPenalty(boundary, orders, accounts);
+        scarcity = new ScarcityForecast(horizon, devices);
+        coldStart = new ColdStart(boundary, devices, orders);
+    }
+
+    private boolean isFirstCome() {
+        return rules.get(Parameter.RANK_BY_SHORTFALL) == 0;
+    }
+
+    @Override
+    public Ranker createRanker() {
+        return isFirstCome()
+                ? new ArrivalRanker(horizon, orders)
+                : new ShortfallRanker(boundary, devices, orders, shortfalls, demandCap);
+    }
+
+    @Override
+    public int getLevelRank(int level) {
+        return isFirstCome() ? 1 : ShortfallRanker.toRank(rules, level, 0);
+    }
+
+    @Override
+    public long applyHoldback(long watts, int slot, int level) {
+        return Holdback.computeOpenWatts(horizon, watts, slot, level);
+    }
+
+    @Override
+    public boolean isShortageExpected(int row) {
+        return scarcity.isShort(row) || coldStart.isActive();
+    }
+
+    @Override
+    public long computeAdvanceLimitWh(int order) {
+        long thresholdPpm = (long) SHORTFALL_MULTIPLE * shortfalls.getLevelShortfallPpm(order);
+        long deferredPpm = thresholdPpm == 0
+                ? 0
+                : rules.get(Parameter.ADVANCE_SHARE_GAIN) * (thresholdPpm - computeHomeShortfallPpm(order));
+        int level = orders.getLevel(order);
+        if (level != ServiceLevel.GOLD.ordinal()) {
+            deferredPpm = Math.max(deferredPpm, coldStart.getDeferredPpm(orders.getDirection(order)));
+        }
+        if (deferredPpm <= 0) {
+            return orders.getEnergyWh(order);
+        }
+        // The minimum stays below the share that the level is served, or early orders would take everything in a deep
+        // shortage.
+        long minAdvancePpm = level == ServiceLevel.BRONZE.ordinal() ? 0 : Math.max(0, MIN_ADVANCE_PPM - thresholdPpm);
+        // The share is taken of the feasible, capped energy, or a larger request would book more.
+        long feasibleWh = Math.min(computeCountedWh(order), orders.computeWindowWh(order, 0));
+        return feasibleWh - feasibleWh * Math.min(deferredPpm, IntegerMath.PPM - minAdvancePpm) / IntegerMath.PPM;
+    }
+
+    @Override
+    public int computeShadowPrice(int order, int row) {
+        long maxPrice = rules.get(Parameter.EXPECTED_RENT);
+        if (!coldStart.expectsShortage(Horizon.toDirection(row))) {
+            return (int) scarcity.scaleByScarcity(maxPrice, row);
+        }
+        // Without history, the end of a window is the best estimate of slots that few other windows cover.
+        long secondsBeforeDeadline = orders.getDeadline(order) - horizon.getEndSecond(Horizon.toSlot(row));
+        return (int) (maxPrice * IntegerMath.clamp(secondsBeforeDeadline, 0, COLD_RAMP_SECONDS) / COLD_RAMP_SECONDS);
+    }
+
+    /** An early end is harmless once the slot is ranked, because the headroom returns to the queue when the fill ends. */
+    @Override
+    public boolean yieldsPartSlot(int order, int row, boolean limitBinds) {
+        int slot = Horizon.toSlot(row);
+        boolean startsLate =
+                orders.getEarliestStart(order) > Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        boolean endsEarly = orders.getDeadline(order) < horizon.getEndSecond(slot) && !horizon.isRanked(slot);
+        boolean isPredictedShort = !horizon.hasReachedGate(slot)
+                && (scarcity.isShort(row) || coldStart.expectsShortage(Horizon.toDirection(row)));
+        return (startsLate || endsEarly) && (limitBinds || isPredictedShort) && !isFirstCome();
+    }
+
+    @Override
+    public int computeHomeShortfallPpm(int order) {
+        return (int) shortfalls.computeHomeShortfallPpm(order, 0, 0);
+    }
+
+    @Override
+    public int getLevelShortfallPpm(int order) {
+        return shortfalls.getLevelShortfallPpm(order);
+    }
+
+    @Override
+    public long computeCountedWh(int order) {
+        return demandCap.computeCountedWh(order, orders.getEnergyWh(order));
+    }
+
+    @Override
+    public void addHome() {
+        accounts.addHome();
+    }
+
+    @Override
+    public void countDevice(int device, int sign) {
+        coldStart.countDevice(device, sign);
+        long dailyWh = Math.max(
+                coldStart.estimateDailyWh(device, Direction.IMPORT),
+                coldStart.estimateDailyWh(device, Direction.EXPORT));
+        accounts.addTypicalDailyKwh(devices.getHome(device), sign * ((dailyWh + 999) / 1000));
+    }
+
+    @Override
+    public long beginRevision(int order) {
+        return shortfalls.getLevelShortfallPpm(order) > 0 ? withdrawalPenalty.beginRevision(order) : UNTRACKED_CLAIM;
+    }
+
+    @Override
+    public void finishRevision(int order, long oldClaimedWh) {
+        if (oldClaimedWh != UNTRACKED_CLAIM) {
+            withdrawalPenalty.finishRevision(order, oldClaimedWh);
+        }
+    }
+
+    @Override
+    public void recordDenial(Direction direction, long seconds) {
+        scarcity.recordDenial(direction, seconds);
+    }
+
+    @Override
+    public void recordFinishedOrder(int order) {
+        long unservedWh = orders.isCancelled(order)
+                ? 0
+                : IntegerMath.clamp(computeCountedWh(order) - orders.getFilledWh(order), 0, orders.getDeniedWh(order));
+        if (unservedWh > 0) {
+            scarcity.recordUnservedOrder(orders.getEarliestStart(order), orders.getDirection(order));
+        }
+        long demandWh = orders.getFilledWh(order) + unservedWh;
+        shortfalls.recordFinishedOrder(order, demandWh, unservedWh);
+        withdrawalPenalty.recordFinishedOrder(order, demandWh);
+        coldStart.recordFinishedOrder(order, demandWh);
+    }
+
+    @Override
+    public void closeSlot() {
+        scarcity.closeSlot();
+        if (horizon.getEndSecond(0) % Horizon.SECONDS_PER_DAY == 0) {
+            shortfalls.applyDailyDecay();
+        }
+    }
+
+    @Override
+    public void review(boolean hasClosedSlot) {
+        if (hasClosedSlot) {
+            orders.recountLiveEnergy(horizon.getStartSecond(horizon.getSlotCount()));
+            demandCap.updateCaps();
+        }
+        if (coldStart.isActive()) {
+            coldStart.updateDemandRatios();
+        }
+        refreshForecast();
+    }
+
+    @Override
+    public void refreshForecast() {
+        coldStart.updateDeferredShares();
+    }
+
+    @Override
+    public void report() {
+        coldStart.report(boundary.getLink());
+        shortfalls.report(boundary.getLink());
+    }
+
+    @Override
+    public void transfer(Codec codec) {
+        int version = codec.getVersion() == 1 ? 1 : codec.transfer(STATE_VERSION);
+        if (version == 1) {
+            readVersionOne(codec);
+        } else if (version == STATE_VERSION) {
+            accounts.transfer(codec);
+            shortfalls.transfer(codec);
+            scarcity.transfer(codec);
+            demandCap.transfer(codec);
+            coldStart.transfer(codec);
+        } else {
+            throw new InvalidInputException("allocation policy state has version " + version
+                    + ", but this release reads versions 1 to " + STATE_VERSION);
+        }
+    }
+
+    private void readVersionOne(Codec codec) {
+        accounts.readVersionOneTable(codec, 0);
+        shortfalls.transfer(codec);
+        // Cancelled orders that were provisionally left out of the history stay out of it.
+        for (int exemptionCount = codec.transferDeltas(new int[0]).length; exemptionCount > 0; exemptionCount--) {
+            codec.transfer(0L);
+        }
+        scarcity.readVersionOne(codec);
+        int unobservedRowCount = codec.transfer(0);
+        accounts.readVersionOneTable(codec, 1);
+        demandCap.transfer(codec);
+        // The levels' shortfalls follow from their totals.
+        codec.transferInts(new int[Summary.Header.GROUP_COUNT], Summary.Header.GROUP_COUNT);
+        coldStart.readVersionOne(codec, unobservedRowCount == 0);
+    }
+
+    @Override
+    public int prefetchHome(int home) {
+        return accounts.prefetchHome(home);
+    }
+
+    @Override
+    public int prefetchAll() {
+        return accounts.prefetchAll();
+    }
+
+    @Override
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, withdrawalPenalty);
+        accounts.collectHotObjects(objects);
+        shortfalls.collectHotObjects(objects);
+        demandCap.collectHotObjects(objects);
+        scarcity.collectHotObjects(objects);
+        coldStart.collectHotObjects(objects);
+    }
+}

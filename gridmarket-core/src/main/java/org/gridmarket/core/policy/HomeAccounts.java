@@ -1,0 +1,124 @@
+package org.gridmarket.core.policy;
+
+import java.util.Collections;
+import java.util.List;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+
+/** All that the policy remembers of each home, in one row. Buys and sells are kept apart. */
+final class HomeAccounts {
+    private static final int DAILY_RETENTION_PERCENT = 99;
+
+    /** Recent demand sums to four days' demand, so homes that enrolled at different times soon compare. */
+    private static final int RECENT_RETENTION_PERCENT = 75;
+
+    /** The first three columns are each followed by their counterpart for export. */
+    private static final class Column {
+        static final int DEMAND_WH = 0;
+        static final int UNSERVED_WH = 2;
+        static final int RECENT_WH = 4;
+        static final int TYPICAL_DAILY_KWH = 6;
+        static final int UNEARNED_WH = 7;
+        static final int COUNT = 8;
+
+        private Column() {}
+    }
+
+    private final Table homes = new Table(0, Column.COUNT);
+
+    void addHome() {
+        homes.appendRow();
+    }
+
+    int getHomeCount() {
+        return homes.getRowCount();
+    }
+
+    long getDemandWh(int home, Direction direction) {
+        return homes.get(home, Column.DEMAND_WH + direction.getIndex());
+    }
+
+    long getUnservedWh(int home, Direction direction) {
+        return homes.get(home, Column.UNSERVED_WH + direction.getIndex());
+    }
+
+    long getRecentWh(int home, Direction direction) {
+        return homes.get(home, Column.RECENT_WH + direction.getIndex());
+    }
+
+    long getTypicalDailyKwh(int home) {
+        return homes.get(home, Column.TYPICAL_DAILY_KWH);
+    }
+
+    void addTypicalDailyKwh(int home, long energyKwh) {
+        homes.add(home, Column.TYPICAL_DAILY_KWH, (int) energyKwh);
+    }
+
+    long getUnearnedWh(int home) {
+        return homes.get(home, Column.UNEARNED_WH);
+    }
+
+    void setUnearnedWh(int home, long energyWh) {
+        homes.set(home, Column.UNEARNED_WH, IntegerMath.saturate(energyWh));
+    }
+
+    /** Records a finished order. */
+    void recordDemand(int home, Direction direction, long demandWh, long unservedWh) {
+        long totalDemandWh = getDemandWh(home, direction) + demandWh;
+        // Halving both keeps the share and avoids overflow.
+        int shift = totalDemandWh > Integer.MAX_VALUE ? 1 : 0;
+        setEnergy(home, Column.DEMAND_WH, direction, totalDemandWh >> shift);
+        setEnergy(home, Column.UNSERVED_WH, direction, (getUnservedWh(home, direction) + unservedWh) >> shift);
+        setEnergy(home, Column.RECENT_WH, direction, getRecentWh(home, direction) + demandWh);
+    }
+
+    /** Takes {@code penaltyWh} off the home's unserved energy, which may become negative. */
+    void applyPenalty(int home, Direction direction, long penaltyWh) {
+        setEnergy(home, Column.UNSERVED_WH, direction, getUnservedWh(home, direction) - penaltyWh);
+    }
+
+    private void setEnergy(int home, int column, Direction direction, long energyWh) {
+        homes.set(home, column + direction.getIndex(), IntegerMath.saturate(energyWh));
+    }
+
+    void applyDailyDecay() {
+        for (int home = 0; home < homes.getRowCount(); home++) {
+            for (int column = 0; column < Column.TYPICAL_DAILY_KWH; column++) {
+                long percent = column < Column.RECENT_WH ? DAILY_RETENTION_PERCENT : RECENT_RETENTION_PERCENT;
+                homes.set(home, column, (int) (homes.get(home, column) * percent / 100));
+            }
+        }
+    }
+
+    void transfer(Codec codec) {
+        homes.transfer(codec);
+    }
+
+    /** Reads one of the two tables of format version 1, each of which holds half of the columns. */
+    void readVersionOneTable(Codec codec, int tableIndex) {
+        Table stored = new Table(0, Column.RECENT_WH);
+        stored.transfer(codec);
+        while (homes.getRowCount() < stored.getRowCount()) {
+            addHome();
+        }
+        for (int home = 0; home < stored.getRowCount(); home++) {
+            for (int column = 0; column < stored.getColumnCount(); column++) {
+                homes.set(home, tableIndex * stored.getColumnCount() + column, stored.get(home, column));
+            }
+        }
+    }
+
+    int prefetchHome(int home) {
+        return homes.prefetchRow(home);
+    }
+
+    int prefetchAll() {
+        return homes.prefetchAll();
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, homes);
+    }
+}
