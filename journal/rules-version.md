@@ -26,3 +26,19 @@ into a refusal.
 `GoldenSnapshotTest` pins `MarketShard.RULES_VERSION` to a SHA-256 of the events, settlement and final state of 20 fault
 simulations. A change of behaviour that those seeds reach fails it. So does a change to the simulation's own workload, which
 needs only a new digest.
+
+## Opening released data
+
+Every version check was an equality, and a removed parameter made every snapshot unreadable. Readers now accept earlier
+versions, and `fixtures/` holds a cluster and a backup that release 0.1.0 wrote. `ReleasedStateTest` opens its markets in 2 s,
+for whoever changes engine state. `UpgradeTest` starts it, compares the API's answers with the release's, trades and audits.
+
+- A release stores every parameter, defaults included, so a changed default never reaches an upgraded cluster, and a changed
+  meaning is silently wrong. Migrating "values equal to the old default" would override an operator who chose that value.
+  A parameter whose meaning changes gets a new key instead.
+- The control state stays at format 1, because its changes only add fields. That keeps the way back open after an upgrade
+  without a pause, in which the control shard runs while the market shards refuse.
+- A node could refuse such an upgrade before it starts. But a node that returns with a disk from before a correct upgrade has
+  the same log, and must recover from its peers. So the replicas refuse, and `cluster start` fails at once with their message,
+  where it used to wait five minutes.
+- As a zip the fixture took 5.7 MB. A solid xz archive shares the replicas' bytes, and takes 0.86 MB.

@@ -23,9 +23,11 @@ import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetClockRequest;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
+import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
 import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
 import org.gridmarket.protocol.v1.ListSettlementRequest;
@@ -145,6 +147,18 @@ public final class Queries {
                         QueryServiceGrpc.getGetDeviceMethod(),
                         shardId -> request.setShardId(shardId).build())
                 .thenApply(DeviceViewCodec::decode);
+    }
+
+    /** Sums, by order, a device's schedule changes that start in {@code [fromMillis, toMillis)}. */
+    public CompletableFuture<DeviceStatement> getStatement(String deviceId, long fromMillis, long toMillis) {
+        GetDeviceStatementRequest.Builder request = GetDeviceStatementRequest.newBuilder()
+                .setDeviceId(deviceId)
+                .setFromMillis(fromMillis)
+                .setToMillis(toMillis);
+        return callDevice(
+                deviceId,
+                QueryServiceGrpc.getGetDeviceStatementMethod(),
+                shardId -> request.setShardId(shardId).build());
     }
 
     public CompletableFuture<Explanation> explainOrder(String deviceId, String orderId) {

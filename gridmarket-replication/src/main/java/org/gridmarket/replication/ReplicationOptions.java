@@ -87,13 +87,7 @@ public record ReplicationOptions(
     }
 
     private static long readProperty(String name, long defaultValue) {
-        String key = "gridmarket.replication." + name;
-        String text = System.getProperty(key, Long.toString(defaultValue));
-        try {
-            return Long.parseLong(text);
-        } catch (NumberFormatException e) {
-            throw new IllegalArgumentException(key + " must be an integer, but is '" + text + "'", e);
-        }
+        return SystemProperties.readLong("gridmarket.replication." + name, defaultValue);
     }
 
     private static void requirePositive(String name, long value) {

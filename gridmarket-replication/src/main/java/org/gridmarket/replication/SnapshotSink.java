@@ -2,6 +2,7 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The destination of a snapshot. The log checksums and fsyncs every file after the {@link SnapshotTask} returns. */
 public interface SnapshotSink {
@@ -11,13 +12,14 @@ public interface SnapshotSink {
     /**
      * Includes the first {@code lengthBytes} of {@code file} by hard link, without copying. Those bytes must already be
      * written and must never change; the file may grow or be deleted. It must be on the file system of the replica's
-     * directory, and its name must be unique in the snapshot.
+     * directory, and its name must be unique in the snapshot. A file that this snapshot omits is also dropped from the kept ones.
      */
     void addAppendOnlyFile(Path file, long lengthBytes) throws IOException;
 
     /**
-     * Returns whether the snapshot at which the archive starts already had {@code file} at this length, so that its
-     * content has passed the archive retention. A file that this snapshot omits is also dropped from the kept ones.
+     * Returns the state files of the snapshot at which the archive starts, or null if that is the start of the log. What
+     * preceded it has passed the archive retention.
      */
-    boolean isExpired(Path file, long lengthBytes);
+    @Nullable
+    Path findBaseDirectory();
 }

@@ -26,6 +26,7 @@ import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.RetentionPolicy;
 import org.gridmarket.replication.storage.SnapshotBuilder;
 import org.gridmarket.replication.storage.StoredSnapshot;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -252,8 +253,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
 
         @Override
-        public boolean isExpired(Path file, long lengthBytes) {
-            return builder.isExpired(file, lengthBytes);
+        public @Nullable Path findBaseDirectory() {
+            return builder.findBaseDirectory();
         }
 
         @Override

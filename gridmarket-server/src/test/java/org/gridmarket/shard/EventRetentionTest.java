@@ -18,10 +18,13 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsResponse;
 import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
 import org.gridmarket.replication.ReplicationOptions;
@@ -46,6 +49,8 @@ class EventRetentionTest {
             client.submit(createCommands("far-1", 1, 1));
             client.advanceToSlot(1);
             List<SettlementRow> settledRows = listSettledRows(client);
+            DeviceStatement statement = readFirstSlotStatement(client);
+            assertThat(statement.getLinesList()).isNotEmpty();
             // The first batch fills a segment, so the second starts the next.
             client.submit(createCommands("far-0", 1, 1000));
             client.submit(createCommands("far-0", 1001, 5));
@@ -67,6 +72,7 @@ class EventRetentionTest {
             ShardRecoveryTest.moveLeader(cluster, "a");
 
             checkReaders(client);
+            assertThat(readFirstSlotStatement(client)).isEqualTo(statement);
             assertThat(listSettledRows(client)).isNotEmpty().isEqualTo(settledRows);
             assertThat(client.submit(createCommands("far-1", 2, 1)).getUndecidedList())
                     .isEmpty();
@@ -98,6 +104,17 @@ class EventRetentionTest {
         assertThat(subscribeFromStart(channel, "near").getWatermark())
                 .as("a feeder that has lost no event")
                 .isGreaterThan(OPTIONS.snapshotLogBytes() / 2);
+    }
+
+    private static DeviceStatement readFirstSlotStatement(TestClient client) {
+        return QueryServiceGrpc.newBlockingStub(
+                        client.cluster().connect(client.cluster().awaitLeaderId(FAR_SHARD), TestClient.OPERATOR))
+                .getDeviceStatement(GetDeviceStatementRequest.newBuilder()
+                        .setShardId(FAR_SHARD)
+                        .setDeviceId("far-1")
+                        .setToMillis(
+                                TestGrid.START_MILLIS + Duration.ofMinutes(30).toMillis())
+                        .build());
     }
 
     private static ListDeviceEventsResponse listEvents(Channel channel, long afterSequence) {

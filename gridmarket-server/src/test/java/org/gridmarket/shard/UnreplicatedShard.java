@@ -1,6 +1,5 @@
 package org.gridmarket.shard;
 
-import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -61,16 +60,13 @@ public final class UnreplicatedShard implements AutoCloseable {
 
     /** Writes a snapshot with the events of the last {@code retainedSegmentCount} segments, and restarts from it. */
     public void restartFromSnapshot(int retainedSegmentCount) throws IOException {
-        List<Path> retainedFiles = Lists.reverse(state.getHistory().listSegments()).stream()
-                .limit(retainedSegmentCount)
-                .map(History.Segment::file)
-                .toList();
-        new SnapshotWriter(state, false, reason -> {})
+        List<History.Segment> segments = state.getHistory().listSegments();
+        History.Segment firstRetained = segments.get(Math.max(0, segments.size() - retainedSegmentCount));
+        state.getHistory().expireEvents(firstRetained.startPosition(), directory);
+        new SnapshotWriter(state, false, StorageOptions.DEFAULTS.statementRetention(), reason -> {})
                 .writeTo(Reflection.newProxy(
                         SnapshotSink.class,
-                        (proxy, method, arguments) -> method.getName().equals("isExpired")
-                                ? !retainedFiles.contains((Path) arguments[0])
-                                : directory));
+                        (proxy, method, arguments) -> method.getName().equals("getDirectory") ? directory : null));
         state.close();
         state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
     }

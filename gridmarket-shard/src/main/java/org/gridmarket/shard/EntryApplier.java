@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * replay and audit all use it. It is not thread-safe.
  */
 public final class EntryApplier {
+    public static final String UPGRADE_ADVICE =
+            "start the release that wrote it, run 'gridmarket cluster pause', and then upgrade";
+
     private static final int TICKS_PER_CHECKPOINT = 4;
     private static final int MAX_CHANGE_LEDGER_ENTRIES = 16_384;
     private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
@@ -80,7 +83,7 @@ public final class EntryApplier {
         if (entry.getRulesVersion() != rulesVersion) {
             throw new IOException("log entry " + index + " has rules version " + entry.getRulesVersion()
                     + ", but this release executes version " + rulesVersion
-                    + "; start the release that wrote it, run 'gridmarket cluster pause', and then upgrade");
+                    + "; " + UPGRADE_ADVICE);
         }
         return entry;
     }

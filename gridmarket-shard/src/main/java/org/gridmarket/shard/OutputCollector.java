@@ -17,6 +17,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.protocol.v1.log.StatementBlock;
 import org.gridmarket.shard.handoff.HandoffOutput;
 import org.gridmarket.shard.history.RecordBuffer;
 import org.gridmarket.shard.history.RecordKind;
@@ -101,6 +102,12 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     public long onCopiedEvent(long previousPosition, byte[] event) {
         observer.onCopiedEvent(event, 0, event.length);
         return records.append(RecordKind.COPIED_EVENT, previousPosition, event, event.length);
+    }
+
+    @Override
+    public long onCopiedBlock(long previousPosition, StatementBlock block) {
+        return records.append(
+                RecordKind.COPIED_STATEMENTS, previousPosition, block.toByteArray(), block.getSerializedSize());
     }
 
     @Override

@@ -281,6 +281,7 @@ public final class ShardReplica {
             return new SnapshotWriter(
                     Objects.requireNonNull(state),
                     /* defersWrites= */ leader != null,
+                    StorageOptions.DEFAULTS.statementRetention(),
                     reason -> getLog().reportCorruption(reason));
         }
 

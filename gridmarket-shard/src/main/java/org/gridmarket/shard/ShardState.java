@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
+import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.gridmarket.shard.history.DeviceHistory;
 import org.gridmarket.shard.history.History;
+import org.gridmarket.shard.history.StatementReader;
 import org.jspecify.annotations.Nullable;
 
 /** A live replica's markets and history, from one restore to the next. It is thread-safe. */
@@ -58,6 +62,18 @@ public final class ShardState {
     /** Returns a market time before which every expired event was emitted, here or on a move's source, or 0 if none has expired. */
     public long readExpiredBeforeMillis() throws IOException {
         return Math.max(history.readExpiredBeforeMillis(), handoff.getExpiredBeforeMillis());
+    }
+
+    public Arrivals getArrivals() {
+        return handoff.getArrivals();
+    }
+
+    /** Returns the statement of {@code device}, which must be on this shard. It reads the disk. */
+    public DeviceStatement readStatement(DeviceDetail device, long fromMillis, long toMillis) throws IOException {
+        return new StatementReader(history, device, fromMillis, toMillis)
+                .readStatement(
+                        getArrivals().getArrival(device.device().feederId()),
+                        getArrivals().getMissingBeforeMillis());
     }
 
     public DeviceHistory getDeviceHistory() {

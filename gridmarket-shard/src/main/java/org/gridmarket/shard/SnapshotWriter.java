@@ -3,8 +3,9 @@ package org.gridmarket.shard;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ final class SnapshotWriter implements SnapshotTask {
     private final Consumer<String> corruptionHandler;
     private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
     private final SnapshotHeader header;
-    private final List<History.Segment> segments;
+    private final long statementsFromMillis;
 
     // Guarded by the state's lock until the markets are complete.
     private @Nullable DataOutputStream directOutput;
@@ -39,11 +40,13 @@ final class SnapshotWriter implements SnapshotTask {
      * @param defersWrites whether the apply thread leaves all writing to the background thread. That shortens the shard's pause, but
      *     can hold a copy of the shard on the heap, which a young collection then promotes
      */
-    SnapshotWriter(ShardState state, boolean defersWrites, Consumer<String> corruptionHandler) {
+    SnapshotWriter(
+            ShardState state, boolean defersWrites, Duration statementRetention, Consumer<String> corruptionHandler) {
         this.state = state;
         this.defersWrites = defersWrites;
         this.corruptionHandler = corruptionHandler;
-        this.segments = new ArrayList<>(state.getHistory().listSegments());
+        this.statementsFromMillis =
+                state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk));
     }
 
@@ -59,27 +62,40 @@ final class SnapshotWriter implements SnapshotTask {
             }
         }
         try {
-            compactExpiredSegments(sink);
+            expireHistory(sink);
         } catch (InvalidRecordException exception) {
             if (!state.getHistory().isClosed()) {
                 corruptionHandler.accept(String.valueOf(exception.getMessage()));
             }
             throw exception;
         }
-        for (History.Segment segment : segments) {
-            sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
-        }
+        addHistoryFiles(sink);
     }
 
-    /** Deletes the events whose log entries leave the archive, in whole segments. The last segment may still grow. */
-    private void compactExpiredSegments(SnapshotSink sink) throws IOException {
-        History history = state.getHistory();
-        for (int index = 0; index < segments.size() - 1; index++) {
-            History.Segment segment = segments.get(index);
-            if (segment.startPosition() == history.getRetainedPosition()
-                    && sink.isExpired(segment.file(), segment.readLengthBytes())) {
-                segments.set(index, history.compactSegment(segment, sink.getDirectory()));
+    /** Events expire when their log entries leave the archive. */
+    private void expireHistory(SnapshotSink sink) throws IOException {
+        Path baseDirectory = sink.findBaseDirectory();
+        if (baseDirectory != null) {
+            long basePosition =
+                    SnapshotFile.read(baseDirectory, (baseHeader, baseChunks) -> baseHeader.getHistoryPosition());
+            // The snapshot's last segment stays raw, because a restart appends to it.
+            state.getHistory()
+                    .expireEvents(Math.min(basePosition, header.getHistoryPosition() - 1), sink.getDirectory());
+        }
+        state.getHistory().expireStatements(statementsFromMillis);
+    }
+
+    private void addHistoryFiles(SnapshotSink sink) throws IOException {
+        long endPosition = header.getHistoryPosition();
+        for (History.Segment segment : state.getHistory().listSegments()) {
+            if (segment.endPosition() < endPosition) {
+                sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
+            } else if (segment.startPosition() < endPosition) {
+                sink.addAppendOnlyFile(segment.file(), endPosition - segment.startPosition());
             }
+        }
+        for (Path file : state.getHistory().listStatementFiles()) {
+            sink.addAppendOnlyFile(file, Files.size(file));
         }
     }
 

@@ -7,10 +7,15 @@ import java.util.Set;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.protocol.v1.log.StatementBlock;
 import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.history.ExpiredEventsException;
+import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.RecordKind;
+import org.gridmarket.shard.history.StatementFile;
 
-/** Cuts the moving markets' events, and then their package, into deliveries. */
+/** Cuts the moving markets' statement blocks and events, and then their package, into deliveries. */
 final class DeliveryReader {
     /** Bounds the work that a crash wastes when the markets have few of the shard's events. */
     private static final long MAX_SCANNED_BYTES = 64L << 20;
@@ -34,10 +39,19 @@ final class DeliveryReader {
         int offset = destination.getPackageLength();
         HandoffDelivery.Builder delivery = HandoffDelivery.newBuilder()
                 .setFromPosition(destination.getCopiedPosition())
+                .setFromBlockCursor(destination.getBlockCursor())
+                .setToBlockCursor(destination.getBlockCursor())
                 .setPackageOffset(offset);
-        addEvents(delivery, Math.min(endPosition, delivery.getFromPosition() + MAX_SCANNED_BYTES));
+        if (delivery.getFromPosition() < source.getHistory().getRetainedPosition()) {
+            addStatementFiles(delivery);
+        } else {
+            addEvents(delivery, Math.min(endPosition, delivery.getFromPosition() + MAX_SCANNED_BYTES));
+        }
         // Read after the events, so that it covers any that expired meanwhile.
         delivery.setExpiredBeforeMillis(source.readExpiredBeforeMillis());
+        delivery.setStatementsExpiredBeforeMillis(Math.max(
+                source.getHistory().readStatementsExpiredBeforeMillis(),
+                source.getArrivals().getMissingBeforeMillis()));
         if (delivery.getToPosition() >= endPosition && !packageBytes.isEmpty()) {
             int endOffset = Math.min(packageBytes.size(), offset + PACKAGE_BYTES_PER_EVENT_BYTE * maxEventBytes);
             delivery.setPackagePart(packageBytes.substring(offset, endOffset))
@@ -46,19 +60,65 @@ final class DeliveryReader {
         return delivery.build();
     }
 
+    /**
+     * Skips expired events. That breaks the chains of any events copied earlier, so the blocks start at their own cursor,
+     * and cover those too.
+     */
+    private void addStatementFiles(HandoffDelivery.Builder delivery) throws IOException {
+        History history = source.getHistory();
+        long cursor = delivery.getFromBlockCursor();
+        long position = delivery.getFromPosition();
+        for (int byteCount = 0; cursor < history.getRetainedPosition() && byteCount < maxEventBytes; ) {
+            History.Segment segment = history.getSegment(cursor);
+            StatementFile file = StatementFile.open(history, segment);
+            List<String> feederIds = file.listFeederIds();
+            int blockIndex = (int) (cursor - segment.startPosition());
+            for (; blockIndex < feederIds.size() && byteCount < maxEventBytes; blockIndex++) {
+                if (needsBlocks(feederIds.get(blockIndex), segment.endPosition())) {
+                    byteCount += addBlock(delivery, file.readBlock(blockIndex));
+                }
+            }
+            boolean isComplete = blockIndex >= feederIds.size();
+            cursor = isComplete ? segment.endPosition() : segment.startPosition() + blockIndex;
+            position = isComplete ? Math.max(position, cursor) : position;
+        }
+        delivery.setToBlockCursor(cursor).setToPosition(position);
+    }
+
+    /** Blocks from before a feeder's last arrival are duplicates, which each further move would multiply. */
+    private boolean needsBlocks(String feederId, long endPosition) {
+        return marketIds.contains(feederId)
+                && endPosition > source.getArrivals().getArrival(feederId).getStartPosition();
+    }
+
+    /** Adds {@code block} unless it has passed the retention, and returns the bytes that it took. */
+    private int addBlock(HandoffDelivery.Builder delivery, StatementBlock block) throws IOException {
+        if (block.getEmittedBeforeMillis() <= source.getHistory().readStatementsExpiredBeforeMillis()) {
+            return 0;
+        }
+        delivery.addStatementBlocks(block);
+        return block.getSerializedSize();
+    }
+
     private void addEvents(HandoffDelivery.Builder delivery, long limitPosition) throws IOException {
         long position = delivery.getFromPosition();
         try (HistoryReader reader = HistoryReader.createSequential(source.getHistory())) {
             for (int eventBytes = 0;
                     position < limitPosition && eventBytes < maxEventBytes;
                     position = reader.getNextPosition()) {
-                reader.seekRetained(position, feederId -> false);
+                reader.seek(position);
                 if (isMovingEvent(reader)) {
                     delivery.addEvents(ByteString.copyFrom(
                             reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
                     eventBytes += reader.getPayloadLength();
+                } else if (reader.getKind() == RecordKind.COPIED_STATEMENTS) {
+                    StatementBlock block = reader.parsePayload(StatementBlock.parser());
+                    eventBytes +=
+                            needsBlocks(block.getFeederId(), reader.getNextPosition()) ? addBlock(delivery, block) : 0;
                 }
             }
+        } catch (ExpiredEventsException exception) {
+            // The next delivery continues with statement blocks.
         }
         delivery.setToPosition(position);
     }

@@ -1,6 +1,7 @@
 package org.gridmarket.gateway.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
+import org.gridmarket.protocol.v1.DeviceStatement;
 
 /** Reads devices, their orders and events, and homes. */
 final class DeviceRoutes {
@@ -66,36 +68,28 @@ final class DeviceRoutes {
 
     private static CompletableFuture<Response> getStatement(Request request, GridClient client) {
         String homeId = request.getPathId("homeId");
-        Statement statement = new Statement(homeId, Period.read(request));
+        Period period = Period.read(request);
         Queries queries = client.getQueries();
         return getHomeDevices(queries, homeId)
-                .thenCompose(devices -> {
-                    CompletableFuture<Void> added = CompletableFuture.allOf();
-                    for (DeviceDetail detail : devices) {
-                        added = added.thenCompose(previous ->
-                                addHistory(statement, queries, detail.device().id(), EventPage.OLDEST_RETAINED));
-                    }
-                    return added;
-                })
-                .thenApply(added -> Csv.isRequested(request)
+                .thenCompose(devices -> readStatements(queries, devices, period))
+                .thenApply(statements -> new Statement(homeId, period, statements))
+                .thenApply(statement -> Csv.isRequested(request)
                         ? Response.bytes(Csv.CONTENT_TYPE, statement.formatCsv().getBytes(StandardCharsets.UTF_8))
                         : Response.json(statement.summarize()));
     }
 
-    private static CompletableFuture<Void> addHistory(
-            Statement statement, Queries queries, String deviceId, long afterSequence) {
-        return queries.listDeviceEvents(deviceId, afterSequence, MAX_PAGE_SIZE).thenCompose(page -> {
-            if (page.expiredBeforeMillis() > 0) {
-                statement.checkRetention(deviceId, page.expiredBeforeMillis());
-            }
-            page.events().forEach(event -> statement.addEvent(EventJson.of(event)));
-            long readSequence = page.events().isEmpty()
-                    ? page.lastSequence()
-                    : page.events().get(page.events().size() - 1).getSequence();
-            return readSequence < page.lastSequence()
-                    ? addHistory(statement, queries, deviceId, readSequence)
-                    : CompletableFuture.allOf();
-        });
+    /** Reads one device at a time, because a depot may have more devices than a token may have queries in progress. */
+    private static CompletableFuture<Map<String, DeviceStatement>> readStatements(
+            Queries queries, List<DeviceDetail> devices, Period period) {
+        Map<String, DeviceStatement> statements = new LinkedHashMap<>();
+        CompletableFuture<Void> added = CompletableFuture.allOf();
+        for (DeviceDetail detail : devices) {
+            String deviceId = detail.device().id();
+            added = added.thenCompose(
+                            previous -> queries.getStatement(deviceId, period.fromMillis(), period.toMillis()))
+                    .thenAccept(statement -> statements.put(deviceId, statement));
+        }
+        return added.thenApply(last -> statements);
     }
 
     private static CompletableFuture<List<DeviceDetail>> getHomeDevices(Queries queries, String homeId) {

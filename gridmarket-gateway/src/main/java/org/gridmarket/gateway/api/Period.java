@@ -17,8 +17,4 @@ record Period(long fromMillis, long toMillis) {
         }
         return new Period(fromMillis, toMillis);
     }
-
-    boolean contains(Instant time) {
-        return time.toEpochMilli() >= fromMillis && time.toEpochMilli() < toMillis;
-    }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
+import java.util.Map;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.junit.jupiter.api.Test;
 
 class StatementTest {
@@ -15,7 +17,10 @@ class StatementTest {
     }
 
     private static void checkRetention(String from) {
-        new Statement("home", new Period(Instant.parse(from).toEpochMilli(), Long.MAX_VALUE))
-                .checkRetention("ev", Instant.parse("2027-01-01T10:45:00Z").toEpochMilli());
+        DeviceStatement statement = DeviceStatement.newBuilder()
+                .setCompleteFromMillis(Instant.parse("2027-01-04T11:00:00Z").toEpochMilli())
+                .build();
+        var unused = new Statement(
+                "home", new Period(Instant.parse(from).toEpochMilli(), Long.MAX_VALUE), Map.of("ev", statement));
     }
 }

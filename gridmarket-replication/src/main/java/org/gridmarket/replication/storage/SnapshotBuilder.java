@@ -14,6 +14,7 @@ import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a snapshot from the state machine's files, the log since the previous snapshot, and what that one retains. */
 public final class SnapshotBuilder {
@@ -51,11 +52,10 @@ public final class SnapshotBuilder {
         return staged.getStateDirectory(index);
     }
 
-    /** Returns whether the oldest kept snapshot has an append-only file of this name and length. */
-    public boolean isExpired(Path path, long lengthBytes) {
-        String name = path.getFileName().toString();
-        return previous.listFiles(SnapshotFile.Kind.APPEND_ONLY, staged.getBaseIndex()).stream()
-                .anyMatch(file -> file.getName().equals(name) && file.getLengthBytes() == lengthBytes);
+    /** Returns the state files of the oldest kept snapshot, or null if the archive starts at entry 1. */
+    public @Nullable Path findBaseDirectory() {
+        long baseIndex = staged.getBaseIndex();
+        return baseIndex == 0 ? null : previous.getStateDirectory(baseIndex);
     }
 
     /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. */

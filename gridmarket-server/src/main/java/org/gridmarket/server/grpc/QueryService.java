@@ -14,8 +14,10 @@ import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.CountDevicesResponse;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
+import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.GetShardResponse;
 import org.gridmarket.protocol.v1.ListDevicesResponse;
 import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
@@ -113,6 +115,19 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             caller.requireDevice(request.getDeviceId());
             var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
             return DeviceViewCodec.encode(Statuses.requireFound(device, "device '" + request.getDeviceId() + "'"));
+        });
+    }
+
+    @Override
+    public void getDeviceStatement(GetDeviceStatementRequest request, StreamObserver<DeviceStatement> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireDevice(request.getDeviceId());
+            var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
+            return leader.getState()
+                    .readStatement(
+                            Statuses.requireFound(device, "device '" + request.getDeviceId() + "'"),
+                            request.getFromMillis(),
+                            request.getToMillis());
         });
     }
 

@@ -185,6 +185,7 @@ public record ClusterBackup(Path directory) {
         return stored.toBuilder()
                 .setClusterId(newCluster.getClusterId())
                 .setVersion(stored.getVersion() + 1)
+                .clearChanges()
                 .clearRemovedMemberIds()
                 .clearMembers()
                 .addAllMembers(newCluster.getMembersList())

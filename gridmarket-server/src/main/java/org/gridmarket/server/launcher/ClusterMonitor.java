@@ -19,6 +19,7 @@ import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardStatus;
+import org.gridmarket.shard.EntryApplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,12 +79,22 @@ public final class ClusterMonitor {
     private static List<String> listHealthProblems(ClusterStatus status) {
         List<String> problems = listProblems(status);
         for (ShardStatus shard : status.getShardsList()) {
+            checkRulesVersion(shard);
             String preferredId = shard.getAssignment().getReplicaNodeIds(0);
             if (shard.getProblemsCount() == 0 && !shard.getLeaderNodeId().equals(preferredId)) {
                 problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
             }
         }
         return problems;
+    }
+
+    /** Throws after an upgrade without a pause, which no waiting repairs. */
+    private static void checkRulesVersion(ShardStatus shard) {
+        for (String problem : shard.getProblemsList()) {
+            if (shard.getLeaderNodeId().isEmpty() && problem.contains(EntryApplier.UPGRADE_ADVICE)) {
+                throw new ClusterException("shard " + shard.getAssignment().getId() + ": " + problem);
+            }
+        }
     }
 
     /** Waits until {@code check} lists no problem. */

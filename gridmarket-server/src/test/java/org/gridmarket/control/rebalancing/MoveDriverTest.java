@@ -62,6 +62,29 @@ class MoveDriverTest {
     }
 
     @Test
+    void statementsFollowMovesForSixtyTwoDaysAndThenExpire() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.setRetainedSegmentCount(1);
+            for (int destinationShardId : List.of(2, 1, 2, 1)) {
+                cluster.advanceAndRestart(Duration.ofDays(62).dividedBy(4));
+                cluster.moveMarkets(destinationShardId);
+                assertThat(cluster.checkOwner(destinationShardId))
+                        .as("expired events")
+                        .isPositive();
+            }
+            cluster.advanceAndRestart(Duration.ZERO);
+            cluster.checkStatement(1, 0);
+
+            cluster.advanceAndRestart(Duration.ofDays(66));
+
+            assertThat(cluster.readStatement(1, 0).getLinesList()).isEmpty();
+            assertThat(Duration.ofMillis(
+                            cluster.readStatement(1, 0).getCompleteFromMillis() - TestClusters.CLOCK.startMillis()))
+                    .isEqualTo(Duration.ofDays(62).plusHours(73));
+        }
+    }
+
+    @Test
     void theSourceResumesAMarketThatTheDestinationRejects() throws Exception {
         boolean crashed = true;
         for (int crashPoint = 0; crashed; crashPoint++) {

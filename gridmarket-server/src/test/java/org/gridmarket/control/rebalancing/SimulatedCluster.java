@@ -8,8 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
+import org.assertj.core.groups.Tuple;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.EventAudit;
@@ -18,12 +21,14 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
@@ -55,6 +60,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private final List<Runnable> pastCalls = new ArrayList<>();
     private final List<String> emittedEvents = new ArrayList<>();
     private final List<Long> eventTimesMillis = new ArrayList<>();
+    private final List<DecodedEvent> recordedEvents = new ArrayList<>();
     private ControlView control;
     private long marketMillis = TestClusters.CLOCK.startMillis();
     private long millisPerCall;
@@ -179,7 +185,47 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                         .listEvents(DEVICE_ID, lastPosition, expiredCount + 1, emittedEvents.size())))
                 .map(SimulatedCluster::describeEvent)
                 .isEqualTo(emittedEvents.subList(expiredCount, emittedEvents.size()));
+        checkStatement(shardId, 0);
+        checkStatement(
+                shardId, TestClusters.CLOCK.startMillis() + Duration.ofHours(5).toMillis());
         return expiredCount;
+    }
+
+    /** Lets time pass, fills some more segments, and restarts both shards. */
+    void advanceAndRestart(Duration duration) throws IOException {
+        marketMillis += duration.toMillis();
+        for (int round = 0; round < 30; round++) {
+            runTradingRound();
+        }
+        for (UnreplicatedShard shard : shards) {
+            shard.restartFromSnapshot(retainedSegmentCount);
+        }
+    }
+
+    DeviceStatement readStatement(int shardId, long fromMillis) throws IOException {
+        ShardState state = getState(shardId);
+        return state.readStatement(
+                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, Limits.MAX_TIME_MILLIS);
+    }
+
+    /** Compares each order's energy and amount with the emitted events. */
+    void checkStatement(int shardId, long fromMillis) throws IOException {
+        Map<String, Long> energyWhByOrderId = new LinkedHashMap<>();
+        Map<String, Long> amountsByOrderId = new LinkedHashMap<>();
+        for (DecodedEvent event : recordedEvents) {
+            for (int index = 0; index < event.getChangeCount(); index++) {
+                if (event.getChangeStartMillis(index) >= fromMillis) {
+                    energyWhByOrderId.merge(event.getOrderId(), (long) event.getChangeEnergyWh(index), Long::sum);
+                    amountsByOrderId.merge(event.getOrderId(), event.getChangeAmount(index), Long::sum);
+                }
+            }
+        }
+        assertThat(readStatement(shardId, fromMillis).getLinesList())
+                .isNotEmpty()
+                .map(line -> Tuple.tuple(line.getOrderId(), line.getEnergyWh(), line.getAmount()))
+                .isEqualTo(energyWhByOrderId.keySet().stream()
+                        .map(id -> Tuple.tuple(id, energyWhByOrderId.get(id), amountsByOrderId.get(id)))
+                        .toList());
     }
 
     @Override
@@ -292,6 +338,9 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         chargesByShardIndex[shardId - 1] += TestCommands.sumAmounts(event);
         if (event.getDeviceId().equals(DEVICE_ID)) {
             emittedEvents.add(describeEvent(event));
+            EventEncoder encoder = new EventEncoder();
+            int length = encoder.encode(event);
+            recordedEvents.add(DecodedEvent.decode(encoder.getBytes(), 0, length));
             eventTimesMillis.add(event.getTimeMillis());
         }
     }

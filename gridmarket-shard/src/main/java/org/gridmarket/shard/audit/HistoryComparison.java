@@ -61,7 +61,6 @@ final class HistoryComparison implements Closeable {
     }
 
     private boolean hasOnlyLostWrites(ByteBuffer stored, ByteBuffer expected, long startPosition) throws IOException {
-        // Listed first, because the next read reuses the buffer behind stored.
         int[] offsets = IntStream.range(0, stored.limit())
                 .filter(offset -> stored.get(offset) != expected.get(offset))
                 .toArray();

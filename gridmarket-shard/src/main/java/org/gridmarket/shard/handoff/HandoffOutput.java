@@ -2,6 +2,7 @@ package org.gridmarket.shard.handoff;
 
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.StatementBlock;
 
 /** The shard's history, as a handoff writes to it. */
 public interface HandoffOutput {
@@ -9,6 +10,9 @@ public interface HandoffOutput {
 
     /** Appends an event that another shard emitted, and returns its position. */
     long onCopiedEvent(long previousPosition, byte[] event);
+
+    /** Appends a statement block of another shard, and returns its position. */
+    long onCopiedBlock(long previousPosition, StatementBlock block);
 
     void onMove(MoveRecord record);
 

@@ -42,6 +42,7 @@ public final class ShardHandoff {
     private final HandoffOutput output;
     private final Set<String> departedMarketIds;
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
+    private final Arrivals arrivals;
     private CopiedChains chains;
     private ByteString packageBytes;
     private volatile HandoffProgress progress;
@@ -55,6 +56,7 @@ public final class ShardHandoff {
         departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
         adjustments.addRows(state.getSettlementAdjustmentsList());
         chains = new CopiedChains(state.getCopiedChainsList());
+        arrivals = new Arrivals(state);
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
         minRoutingVersion = state.getMinRoutingVersion();
@@ -69,6 +71,7 @@ public final class ShardHandoff {
     public HandoffState captureState() {
         return HandoffState.newBuilder()
                 .setProgress(progress)
+                .setArrivals(arrivals.captureState())
                 .setPackageBytes(packageBytes)
                 .addAllCopiedChains(chains.listChains())
                 .addAllDepartedMarketIds(departedMarketIds)
@@ -76,6 +79,10 @@ public final class ShardHandoff {
                 .setExpiredBeforeMillis(expiredBeforeMillis)
                 .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
                 .build();
+    }
+
+    public Arrivals getArrivals() {
+        return arrivals;
     }
 
     public HandoffProgress getProgress() {
@@ -148,6 +155,7 @@ public final class ShardHandoff {
     private boolean joinMove(long moveId) {
         if (moveId > progress.getMoveId() && !isFrozen()) {
             discardTransfer();
+            arrivals.startTransfer(output.getHistoryPosition());
             progress = HandoffProgress.newBuilder().setMoveId(moveId).build();
         }
         return moveId == progress.getMoveId();
@@ -198,9 +206,11 @@ public final class ShardHandoff {
 
     private void receiveDelivery(HandoffDelivery delivery) {
         if (delivery.getFromPosition() != progress.getCopiedPosition()
+                || delivery.getFromBlockCursor() != progress.getBlockCursor()
                 || delivery.getPackageOffset() != packageBytes.size()) {
             return;
         }
+        arrivals.receiveBlocks(delivery, output);
         boolean hasExpiredEvents = progress.getHasExpiredEvents() || delivery.getExpiredBeforeMillis() > 0;
         if (delivery.getExpiredBeforeMillis() > expiredBeforeMillis) {
             expiredBeforeMillis = delivery.getExpiredBeforeMillis();
@@ -211,6 +221,7 @@ public final class ShardHandoff {
         progress = progress.toBuilder()
                 .setHasExpiredEvents(hasExpiredEvents)
                 .setCopiedPosition(delivery.getToPosition())
+                .setBlockCursor(delivery.getToBlockCursor())
                 .setPackageLength(packageBytes.size())
                 .build();
         if (delivery.getLast()) {
@@ -230,6 +241,7 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, contents);
+        arrivals.completeTransfer(contents.getRecord().getMove().getMarketIdsList());
         endMove(Phase.IMPORTED, "");
     }
 

@@ -1,6 +1,5 @@
 package org.gridmarket.shard.history;
 
-import com.google.common.hash.Hashing;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -12,8 +11,9 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.log.CompactedSegmentIndex;
+import org.gridmarket.protocol.v1.log.StatementBlock;
+import org.gridmarket.shard.columns.StatementFields;
 
 /**
  * What remains of a segment whose events have expired: its operations, moves and settlement, at their original
@@ -22,30 +22,37 @@ import org.gridmarket.protocol.v1.log.CompactedSegmentIndex;
 record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    /** Writes and fsyncs the compacted form of {@code segment}, which must be the oldest that has events. */
-    static void write(History history, History.Segment segment, Path file) throws IOException {
+    /** Writes the compacted form and the {@link StatementFile} of {@code segment}, which must be the oldest that has events. */
+    static void write(History history, History.Segment segment, Path file, Path statementFile) throws IOException {
         CompactedSegmentIndex.Builder index = CompactedSegmentIndex.newBuilder();
         ByteArrayOutputStream records = new ByteArrayOutputStream();
         Map<String, Long> lastPositionsByFeederId = new TreeMap<>();
         long expiredBeforeMillis = history.readExpiredBeforeMillis();
-        try (HistoryReader reader = HistoryReader.createSequential(history)) {
+        StatementFields event = new StatementFields();
+        try (HistoryReader reader = HistoryReader.createSequential(history);
+                StatementFileWriter statements = new StatementFileWriter(statementFile)) {
             for (long position = segment.startPosition();
                     position < segment.endPosition();
                     position = reader.getNextPosition()) {
                 reader.seek(position);
-                if (!reader.getKind().isEvent()) {
+                if (reader.getKind().isEvent()) {
+                    event.parseEvent(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+                    String feederId = event.getFeederId();
+                    expiredBeforeMillis = Math.max(expiredBeforeMillis, event.getTimeMillis() + 1);
+                    if (reader.getKind() == RecordKind.EVENT) {
+                        lastPositionsByFeederId.put(feederId, position);
+                    }
+                    statements.addEvent(feederId, event);
+                } else if (reader.getKind() == RecordKind.COPIED_STATEMENTS) {
+                    StatementBlock block = reader.parsePayload(StatementBlock.parser());
+                    expiredBeforeMillis = Math.max(expiredBeforeMillis, block.getEmittedBeforeMillis());
+                    statements.addBlock(block);
+                } else {
                     index.addPositions(position).addOffsets(records.size());
                     records.write(
                             reader.getArray(),
                             reader.getPayloadOffset() - RecordLayout.HEADER_BYTES,
                             RecordLayout.HEADER_BYTES + reader.getPayloadLength());
-                    continue;
-                }
-                DecodedEvent event =
-                        DecodedEvent.decode(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-                expiredBeforeMillis = Math.max(expiredBeforeMillis, event.getTimeMillis() + 1);
-                if (reader.getKind() == RecordKind.EVENT) {
-                    lastPositionsByFeederId.put(event.getFeederId(), position);
                 }
             }
         }
@@ -59,10 +66,9 @@ record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
         try (FileOutputStream stream = new FileOutputStream(file.toFile())) {
             DataOutputStream output = new DataOutputStream(stream);
             output.writeInt(index.length);
-            output.writeInt(computeChecksum(index));
+            output.writeInt(BlockFile.computeChecksum(index));
             output.write(index);
             records.writeTo(output);
-            stream.getFD().sync();
         }
     }
 
@@ -71,7 +77,7 @@ record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
             int indexLength = input.readInt();
             int checksum = input.readInt();
             byte[] index = input.readNBytes(Math.max(0, indexLength));
-            if (index.length == 0 || checksum != computeChecksum(index)) {
+            if (index.length == 0 || checksum != BlockFile.computeChecksum(index)) {
                 throw new InvalidRecordException(segment.file(), segment.startPosition());
             }
             return new CompactedSegment(segment, CompactedSegmentIndex.parseFrom(index));
@@ -98,9 +104,5 @@ record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
     private int findRecordIndex(long position) {
         int result = Collections.binarySearch(index.getPositionsList(), position);
         return result >= 0 ? result : -result - 1;
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        return Hashing.crc32c().hashBytes(bytes).asInt();
     }
 }

@@ -4,52 +4,60 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.BinaryOperator;
 import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segment files of a history. One thread appends, and any thread may read up to {@link #getEndPosition}.
+ * The segment files of a history. One thread appends, one replaces closed segments, and any thread may read up to {@link
+ * #getEndPosition}.
  *
  * <p>Appending calls no fsync. A snapshot makes the segments durable, and a restart regenerates the rest from the log.
  *
- * <p>The segments before {@link #getRetainedPosition} are {@linkplain CompactedSegment compacted}. Each replica decides
- * by itself when to compact, so that position must never affect the result of a log entry.
+ * <p>Each replica decides by itself when a segment takes its next {@link Form}, so that must never affect the result of a
+ * log entry.
  */
 public final class History implements Closeable {
     private static final long SEGMENT_BYTES = 64L << 20;
-    private static final int FORMAT_VERSION = 1;
-    private static final String SUFFIX = ".v" + FORMAT_VERSION + ".history";
-    /** The start position and, for a compacted segment, the end position. */
-    private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{19})(?:-(\\d{19}))?" + Pattern.quote(SUFFIX));
 
     private final Path directory;
     private final long segmentBytes;
     private final long durableEndPosition;
-    private final NavigableMap<Long, Path> filesByStartPosition = new ConcurrentSkipListMap<>();
-    private final NavigableMap<Long, Segment> compactedByStartPosition = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, SegmentFile> filesByStartPosition = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Path> statementFilesByStartPosition = new ConcurrentSkipListMap<>();
+    private final Map<Long, Long> emittedBeforeMillisByEndPosition = new ConcurrentHashMap<>();
     private @Nullable FileChannel activeChannel;
     private volatile long retainedPosition;
     private volatile long endPosition;
     private volatile boolean closed;
 
+    /** The forms through which a segment goes. Its records keep their positions. */
+    public enum Form {
+        RAW,
+        /** See {@link CompressedSegment}. */
+        COMPRESSED,
+        /** See {@link CompactedSegment}. For a while it has a {@link StatementFile} beside it. */
+        COMPACTED
+    }
+
     /** A segment file, which covers the whole records in {@code [startPosition, endPosition)}. */
-    public record Segment(Path file, long startPosition, long endPosition, boolean compacted) {
+    public record Segment(Path file, long startPosition, long endPosition, Form form) {
         /** Returns how many bytes of the file belong to the segment. */
         public long readLengthBytes() throws IOException {
-            return compacted ? Files.size(file) : endPosition - startPosition;
+            return form == Form.RAW ? endPosition - startPosition : Files.size(file);
         }
     }
+
+    private record SegmentFile(Path path, SegmentName name) {}
 
     /** Opens the segments in {@code directory}, which may be missing, without modifying it. */
     public History(Path directory) throws IOException {
@@ -64,12 +72,10 @@ public final class History implements Closeable {
     public static History openAfterCrash(Path directory, Map<String, Long> durableBytesByFileName) throws IOException {
         long durableEndPosition = 0;
         for (Map.Entry<String, Long> file : durableBytesByFileName.entrySet()) {
-            Matcher name = parseSegmentName(directory.resolve(file.getKey()));
+            SegmentName name = SegmentName.parse(directory.resolve(file.getKey()));
             durableEndPosition = Math.max(
                     durableEndPosition,
-                    name.group(2) != null
-                            ? Long.parseLong(name.group(2))
-                            : Long.parseLong(name.group(1)) + file.getValue());
+                    name.getForm() == Form.RAW ? name.startPosition() + file.getValue() : name.endPosition());
         }
         return new History(directory, SEGMENT_BYTES, durableEndPosition);
     }
@@ -78,9 +84,8 @@ public final class History implements Closeable {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.durableEndPosition = durableEndPosition;
-        if (Files.isDirectory(directory)) {
-            findSegments();
-        }
+        findFiles();
+        findPositions();
     }
 
     /** Returns whether this history was opened after a crash, and {@code position} had no fsync before it. */
@@ -88,42 +93,37 @@ public final class History implements Closeable {
         return position >= durableEndPosition;
     }
 
-    private static Matcher parseSegmentName(Path file) throws IOException {
-        Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
-        if (!name.matches()) {
-            throw new IOException(file + " is not a history segment of format version " + FORMAT_VERSION);
+    /** A crash can leave two forms of a segment, of which the later one is complete. */
+    private void findFiles() throws IOException {
+        for (Path file : DurableFiles.listDirectory(directory)) {
+            SegmentName name = SegmentName.parse(file);
+            if (name.suffix().equals(SegmentName.STATEMENTS_SUFFIX)) {
+                statementFilesByStartPosition.put(name.startPosition(), file);
+            } else {
+                filesByStartPosition.merge(
+                        name.startPosition(),
+                        new SegmentFile(file, name),
+                        BinaryOperator.maxBy(
+                                Comparator.comparing(segment -> segment.name().getForm())));
+            }
         }
-        return name;
     }
 
-    private void findSegments() throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-            for (Path file : files) {
-                Matcher name = parseSegmentName(file);
-                long startPosition = Long.parseLong(name.group(1));
-                filesByStartPosition.put(startPosition, file);
-                if (name.group(2) != null) {
-                    compactedByStartPosition.put(
-                            startPosition, new Segment(file, startPosition, Long.parseLong(name.group(2)), true));
-                }
-            }
-        }
+    private void findPositions() throws IOException {
         long position = 0;
-        for (Map.Entry<Long, Path> segment : filesByStartPosition.entrySet()) {
-            if (segment.getKey() > position && mayHaveLostWrite(position)) {
-                filesByStartPosition.tailMap(segment.getKey()).clear();
+        for (SegmentFile file : filesByStartPosition.values()) {
+            SegmentName name = file.name();
+            if (name.startPosition() > position && mayHaveLostWrite(position)) {
+                filesByStartPosition.tailMap(name.startPosition()).clear();
                 break;
             }
-            if (segment.getKey() != position) {
-                throw new IOException(segment.getValue() + " follows segments that end at position " + position);
+            if (name.startPosition() != position) {
+                throw new IOException(file.path() + " follows segments that end at position " + position);
             }
-            Segment compacted = compactedByStartPosition.get(position);
-            if (compacted != null && position == retainedPosition) {
-                position = compacted.endPosition();
-                retainedPosition = position;
-            } else {
-                position += Files.size(segment.getValue());
+            if (name.getForm() == Form.COMPACTED && position == retainedPosition) {
+                retainedPosition = name.endPosition();
             }
+            position = name.getForm() == Form.RAW ? position + Files.size(file.path()) : name.endPosition();
         }
         endPosition = position;
     }
@@ -148,13 +148,13 @@ public final class History implements Closeable {
     private FileChannel openActiveSegment() throws IOException {
         if (filesByStartPosition.isEmpty() || endPosition - filesByStartPosition.lastKey() >= segmentBytes) {
             closeActiveSegment();
-            String name = formatPosition(endPosition) + SUFFIX;
-            filesByStartPosition.put(
-                    endPosition,
-                    Files.createFile(Files.createDirectories(directory).resolve(name)));
+            SegmentName name = new SegmentName(endPosition, SegmentName.NO_END, SegmentName.RECORDS_SUFFIX);
+            Path file = Files.createFile(name.resolveIn(Files.createDirectories(directory)));
+            filesByStartPosition.put(endPosition, new SegmentFile(file, name));
         }
         if (activeChannel == null) {
-            activeChannel = FileChannel.open(filesByStartPosition.lastEntry().getValue(), StandardOpenOption.APPEND);
+            activeChannel =
+                    FileChannel.open(filesByStartPosition.lastEntry().getValue().path(), StandardOpenOption.APPEND);
         }
         return activeChannel;
     }
@@ -170,37 +170,97 @@ public final class History implements Closeable {
 
     /** Returns a market time before which every deleted event was emitted, or 0 if none was deleted. */
     public long readExpiredBeforeMillis() throws IOException {
-        return retainedPosition == 0
-                ? 0
-                : CompactedSegment.read(getSegment(retainedPosition - 1))
-                        .index()
-                        .getExpiredBeforeMillis();
+        return readEmittedBeforeMillis(retainedPosition);
+    }
+
+    /** As {@link #readExpiredBeforeMillis}, for the deleted events that no statement file covers. */
+    public long readStatementsExpiredBeforeMillis() throws IOException {
+        long position = retainedPosition;
+        Long firstPosition = statementFilesByStartPosition.ceilingKey(0L);
+        return readEmittedBeforeMillis(firstPosition == null ? position : Math.min(position, firstPosition));
+    }
+
+    /** Returns a market time before which the events up to the end of a compacted segment were emitted, or 0 for position 0. */
+    long readEmittedBeforeMillis(long segmentEndPosition) throws IOException {
+        Long millis =
+                segmentEndPosition == 0 ? Long.valueOf(0) : emittedBeforeMillisByEndPosition.get(segmentEndPosition);
+        if (millis == null) {
+            millis = CompactedSegment.read(getSegment(segmentEndPosition - 1))
+                    .index()
+                    .getExpiredBeforeMillis();
+            emittedBeforeMillisByEndPosition.put(segmentEndPosition, millis);
+        }
+        return millis;
     }
 
     /**
-     * Deletes the events of {@code segment}, and returns what remains. It may run beside the appending thread.
+     * Reduces the events of the closed segments that end by {@code position} to statement files.
      *
-     * @param segment the segment at {@link #getRetainedPosition}, which must not be the last
      * @param temporaryDirectory a directory on the same file system
      */
-    public Segment compactSegment(Segment segment, Path temporaryDirectory) throws IOException {
-        String name = formatPosition(segment.startPosition()) + "-" + formatPosition(segment.endPosition()) + SUFFIX;
-        Segment compacted = new Segment(directory.resolve(name), segment.startPosition(), segment.endPosition(), true);
-        CompactedSegment.write(this, segment, temporaryDirectory.resolve(name));
-        synchronized (this) {
-            if (closed) {
-                throw new IOException("history " + directory + " was closed during a compaction");
-            }
-            DurableFiles.moveAtomically(temporaryDirectory.resolve(name), compacted.file());
-            compactedByStartPosition.put(compacted.startPosition(), compacted);
-            retainedPosition = compacted.endPosition();
-            Files.delete(segment.file());
+    public void expireEvents(long position, Path temporaryDirectory) throws IOException {
+        while (retainedPosition < position && getSegment(retainedPosition).endPosition() <= position) {
+            Segment segment = getSegment(retainedPosition);
+            SegmentName name = SegmentName.of(segment, SegmentName.RECORDS_SUFFIX);
+            SegmentName statements = SegmentName.of(segment, SegmentName.STATEMENTS_SUFFIX);
+            CompactedSegment.write(
+                    this, segment, name.resolveIn(temporaryDirectory), statements.resolveIn(temporaryDirectory));
+            // A reader that misses an event must already find its statement block.
+            statementFilesByStartPosition.put(
+                    segment.startPosition(), adoptFile(statements.resolveIn(temporaryDirectory)));
+            replaceSegment(name.resolveIn(temporaryDirectory));
         }
-        return compacted;
     }
 
-    private static String formatPosition(long position) {
-        return String.format(Locale.ROOT, "%019d", position);
+    /** Deletes the statement files in which every change starts before {@code beforeMillis}. */
+    public void expireStatements(long beforeMillis) throws IOException {
+        for (Map.Entry<Long, Path> file : statementFilesByStartPosition.entrySet()) {
+            long emittedBeforeMillis =
+                    readEmittedBeforeMillis(getSegment(file.getKey()).endPosition());
+            if (StatementReader.computeChangesEndMillis(emittedBeforeMillis) > beforeMillis) {
+                return;
+            }
+            statementFilesByStartPosition.remove(file.getKey());
+            deleteFile(file.getValue());
+        }
+    }
+
+    /** Replaces a closed segment by {@code temporaryFile}, which is a later form of it under its final name. */
+    void replaceSegment(Path temporaryFile) throws IOException {
+        SegmentName name = SegmentName.parse(temporaryFile);
+        Path previousFile = getSegment(name.startPosition()).file();
+        filesByStartPosition.put(name.startPosition(), new SegmentFile(adoptFile(temporaryFile), name));
+        if (name.getForm() == Form.COMPACTED) {
+            retainedPosition = name.endPosition();
+        }
+        deleteFile(previousFile);
+    }
+
+    private synchronized Path adoptFile(Path temporaryFile) throws IOException {
+        requireOpen();
+        Path file = directory.resolve(temporaryFile.getFileName());
+        DurableFiles.moveAtomically(temporaryFile, file);
+        return file;
+    }
+
+    private synchronized void deleteFile(Path file) throws IOException {
+        requireOpen();
+        Files.delete(file);
+    }
+
+    private void requireOpen() throws IOException {
+        if (closed) {
+            throw new IOException("history " + directory + " was closed while its files changed");
+        }
+    }
+
+    public List<Path> listStatementFiles() {
+        return List.copyOf(statementFilesByStartPosition.values());
+    }
+
+    @Nullable
+    Path findStatementFile(Segment segment) {
+        return statementFilesByStartPosition.get(segment.startPosition());
     }
 
     public List<Segment> listSegments() {
@@ -209,17 +269,14 @@ public final class History implements Closeable {
 
     /** Returns the segment that holds {@code position}, which must be before the end. */
     public Segment getSegment(long position) {
-        if (position < retainedPosition) {
-            return compactedByStartPosition.floorEntry(position).getValue();
-        }
         long currentEndPosition = endPosition;
-        Map.Entry<Long, Path> segment = filesByStartPosition.floorEntry(position);
+        Map.Entry<Long, SegmentFile> segment = filesByStartPosition.floorEntry(position);
         Long nextStartPosition = filesByStartPosition.higherKey(position);
         return new Segment(
-                segment.getValue(),
+                segment.getValue().path(),
                 segment.getKey(),
                 nextStartPosition == null ? currentEndPosition : nextStartPosition,
-                false);
+                segment.getValue().name().getForm());
     }
 
     /** Returns whether a snapshot may since have replaced the files, so that a failed read does not imply damage. */

@@ -1,5 +1,6 @@
 package org.gridmarket.shard.history;
 
+import com.google.protobuf.Parser;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ public final class HistoryReader implements Closeable {
     private @Nullable FileChannel channel;
     private @Nullable Path channelFile;
     private @Nullable CompactedSegment compacted;
+    private @Nullable BlockFile compressed;
     private int recordOffset;
 
     private HistoryReader(History history, int readBytes) {
@@ -93,11 +95,15 @@ public final class HistoryReader implements Closeable {
         }
     }
 
-    /** Returns a view of up to {@code length} unverified bytes of a retained segment, or fewer at its end. */
+    /** Returns up to {@code length} unverified bytes of a retained segment, or fewer at its end. */
     public ByteBuffer readBytes(long position, int length) throws IOException {
         int availableBytes = (int) Math.min(length, history.getSegment(position).endPosition() - position);
-        loadWindow(position, availableBytes);
-        return window.slice(recordOffset, availableBytes);
+        ByteBuffer bytes = ByteBuffer.allocate(availableBytes);
+        while (bytes.hasRemaining()) {
+            loadWindow(position + bytes.position(), 1);
+            bytes.put(window.slice(recordOffset, Math.min(bytes.remaining(), window.limit() - recordOffset)));
+        }
+        return bytes.flip();
     }
 
     public RecordKind getKind() {
@@ -125,6 +131,10 @@ public final class HistoryReader implements Closeable {
         return RecordLayout.getPayloadLength(window, recordOffset);
     }
 
+    public <T> T parsePayload(Parser<T> parser) throws IOException {
+        return parser.parseFrom(getArray(), getPayloadOffset(), getPayloadLength());
+    }
+
     private void loadWindow(long position, int requiredBytes) throws IOException {
         if (position < windowPosition || position + requiredBytes > windowPosition + window.limit()) {
             try {
@@ -141,7 +151,7 @@ public final class HistoryReader implements Closeable {
     private void readSegment(History.Segment segment, long position, int requiredBytes) throws IOException {
         long fileOffset = position - segment.startPosition();
         long availableBytes = segment.endPosition() - position;
-        if (segment.compacted()) {
+        if (segment.form() == History.Form.COMPACTED) {
             fileOffset = loadCompacted(segment).findFileOffset(position);
             availableBytes = loadCompacted(segment).findFileOffset(position + 1) - fileOffset;
             if (availableBytes == 0) {
@@ -151,8 +161,24 @@ public final class HistoryReader implements Closeable {
         if (requiredBytes > availableBytes) {
             throw new InvalidRecordException(segment.file(), position);
         }
+        if (segment.form() == History.Form.COMPRESSED) {
+            readCompressedBlock(segment, position, requiredBytes);
+            return;
+        }
         readWindow(segment.file(), fileOffset, position, (int)
                 Math.min(availableBytes, Math.max(requiredBytes, readBytes)));
+    }
+
+    private void readCompressedBlock(History.Segment segment, long position, int requiredBytes) throws IOException {
+        if (compressed == null || !compressed.path().equals(segment.file())) {
+            compressed = BlockFile.open(segment.file());
+        }
+        RecordBuffer records = CompressedSegment.readBlock(compressed, segment, position);
+        window = records.getBytes();
+        windowPosition = records.getStartPosition();
+        if (position + requiredBytes > records.getEndPosition()) {
+            throw new InvalidRecordException(segment.file(), position);
+        }
     }
 
     private CompactedSegment loadCompacted(History.Segment segment) throws IOException {

@@ -8,6 +8,10 @@ public final class InvalidRecordException extends IOException {
     private static final long serialVersionUID = 1;
 
     InvalidRecordException(Path segment, long position) {
-        super("history segment " + segment + " has no valid record at position " + position);
+        this(segment, "has no valid record at position " + position);
+    }
+
+    InvalidRecordException(Path segment, String problem) {
+        super("history segment " + segment + " " + problem);
     }
 }

@@ -7,11 +7,16 @@ public final class RecordBuffer {
     private static final int INITIAL_BYTES = 64 << 10;
     private static final int MAX_RETAINED_BYTES = 4 << 20;
 
-    private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BYTES);
+    private ByteBuffer buffer;
     private long startPosition;
     private int checksummedBytes;
 
     public RecordBuffer(long startPosition) {
+        this(startPosition, INITIAL_BYTES);
+    }
+
+    RecordBuffer(long startPosition, int capacityBytes) {
+        this.buffer = ByteBuffer.allocate(capacityBytes);
         this.startPosition = startPosition;
     }
 

@@ -11,9 +11,11 @@ public enum RecordKind {
     /** An event that another shard emitted before its feeder moved here. It links like an event, and is not streamed. */
     COPIED_EVENT,
     /** An encoded {@code MoveRecord}: markets left or arrived at this position. It has no link. */
-    MOVE;
+    MOVE,
+    /** An encoded {@code StatementBlock} that a move copied. It links to the feeder's previous block of that move. */
+    COPIED_STATEMENTS;
 
-    /** Returns whether the payload is a device event. Only those records expire. */
+    /** Returns whether the payload is a device event. */
     public boolean isEvent() {
         return this == EVENT || this == COPIED_EVENT;
     }

@@ -1,0 +1,190 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.shard.ShardCluster.awaitCondition;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.replication.CommittedLog;
+import org.gridmarket.shard.audit.Audit;
+import org.gridmarket.shard.audit.Replay;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs this release on the data of release 0.1.0, which {@code tools/write_upgrade_fixture.py} describes. */
+class UpgradeTest {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
+    private static final List<String> NODE_IDS = List.of("node-1", "node-2", "node-3");
+    private static final String ORDER = """
+            {"sequence": 4, "action": "place", "orderId": "upgraded", "side": "buy", "energyKwh": 1, "maxPowerKw": 7,
+             "earliestStart": "2030-01-18T01:00:00Z", "deadline": "2030-01-18T03:00:00Z", "serviceLevel": "gold"}""";
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void extractFixture() throws Exception {
+        Path archive = Path.of(System.getProperty("gridmarket.projectDirectory"), "fixtures/release-0.1.0.tar.xz");
+        assertThat(new ProcessBuilder("tar", "-xJf", archive.toString())
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    @Test
+    void pausedClusterOpensWholeAndTrades() throws Exception {
+        checkCluster(directory.resolve("paused"));
+    }
+
+    @Test
+    void backupRestoresWholeAndTrades() throws Exception {
+        assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples())
+                .isEmpty();
+        ClusterSpecification specification = new ClusterSpecification(
+                Collections.nCopies(3, LoopbackPorts.HOST),
+                LoopbackPorts.findFreeRange(9),
+                0,
+                TestClusters.CLOCK,
+                false);
+        new ClusterDirectory(directory.resolve("restored"))
+                .createCluster(specification, new ClusterBackup(directory.resolve("backup")));
+
+        checkCluster(directory.resolve("restored"));
+    }
+
+    @Test
+    void unpausedClusterRefusesToRunAndKeepsItsLog() throws Exception {
+        Path unpaused = directory.resolve("unpaused");
+        List<LogEntry> entries = readEntries(unpaused);
+        String advice = "run 'gridmarket cluster pause'";
+
+        assertThatThrownBy(() -> LocalCluster.start(TestClusters.createOptions(unpaused), null))
+                .hasMessageContaining(advice);
+
+        assertThatThrownBy(() -> Audit.checkCluster(unpaused)).hasMessageContaining(advice);
+        assertThat(readEntries(unpaused)).isNotEmpty().isEqualTo(entries);
+    }
+
+    private void checkCluster(Path clusterDirectory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(clusterDirectory), null)) {
+            for (Map.Entry<String, JsonNode> response :
+                    readExpected("responses.json").properties()) {
+                assertContains(
+                        response.getKey(), MAPPER.readTree(getText(cluster, response.getKey())), response.getValue());
+            }
+            checkSettlement(getText(cluster, "/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z"));
+            assertThat(getText(cluster, "/v1/parameters")).contains("\"max_orders_per_device\":17");
+
+            sendRequest(
+                    createRequest(cluster, "/v1/devices/north-2-home-0-ev/commands")
+                            .POST(HttpRequest.BodyPublishers.ofString(ORDER)),
+                    readExpected("token.json").get("token").asText());
+            awaitCondition()
+                    .until(() -> getText(cluster, "/v1/homes/north-2-home-0/statement")
+                            .contains("upgraded"));
+            cluster.takeFinalSnapshots();
+        }
+        assertThat(Audit.checkCluster(clusterDirectory).violations().listExamples())
+                .isEmpty();
+        Replay.writeResults(clusterDirectory, directory.resolve("replayed"));
+        checkSettlement(Files.readString(directory.resolve("replayed/settlement.csv")));
+        assertThat(directory.resolve("replayed/fills.csv")).content().contains("morning", "curtail", "upgraded");
+    }
+
+    /** Checks the slots that had closed before the upgrade. */
+    private void checkSettlement(String csv) throws IOException {
+        String expected = Files.readString(directory.resolve("expected/settlement.csv"));
+        for (String column :
+                List.of("charged_gbp", "paid_to_devices_gbp", "paid_to_supply_gbp", "congestion_rent_gbp")) {
+            assertThat(parseColumn(csv, column)).as(column).isNotEmpty().isEqualTo(parseColumn(expected, column));
+        }
+    }
+
+    private static Map<String, BigDecimal> parseColumn(String csv, String column) {
+        List<List<String>> rows =
+                csv.lines().map(line -> List.of(line.split(",", -1))).toList();
+        return rows.stream()
+                .filter(row -> row.get(0).compareTo("2030-01-17") < 0)
+                .collect(Collectors.toMap(
+                        row -> row.get(0) + row.get(1),
+                        row -> new BigDecimal(row.get(rows.get(0).indexOf(column)))));
+    }
+
+    /**
+     * Compares two responses. This release may add fields. Its rules may also fill a queued order at once, which adds events, and
+     * changes the totals and the lines and schedules of that order; {@code ReleasedStateTest} compares those before the first tick.
+     */
+    private static void assertContains(String path, JsonNode actual, JsonNode expected) {
+        if (expected.isObject()) {
+            expected.properties()
+                    .forEach(field ->
+                            assertContains(path + "/" + field.getKey(), actual.path(field.getKey()), field.getValue()));
+        } else if (path.endsWith("/lines")) {
+            expected.valueStream()
+                    .filter(line -> line.get("start").asText().compareTo("2030-01-17") < 0)
+                    .forEach(line -> assertThat(actual).anySatisfy(candidate -> assertContains(path, candidate, line)));
+        } else if (expected.isArray() && !path.endsWith("/schedule")) {
+            for (int index = 0; index < expected.size(); index++) {
+                assertContains(path + "/" + index, actual.path(index), expected.get(index));
+            }
+        } else if (!path.matches(
+                ".*/(statement/(energyKwh|amountGbp)|lastEventSequence|orders/\\d+/(schedule|status|filledKwh))")) {
+            assertThat(actual).as(path).isEqualTo(expected);
+        }
+    }
+
+    private static List<LogEntry> readEntries(Path clusterDirectory) throws IOException {
+        Stream.Builder<LogEntry> entries = Stream.builder();
+        for (int shardId : List.of(1, 2, 3)) {
+            try (CommittedLog log = CommittedLog.open(NODE_IDS.stream()
+                    .map(nodeId -> clusterDirectory.resolve("nodes/" + nodeId + "/data/shards/" + shardId + "/log"))
+                    .toList())) {
+                log.forEachEntry((index, term, data) -> entries.add(LogEntry.parseFrom(data)));
+            }
+        }
+        return entries.build().toList();
+    }
+
+    private JsonNode readExpected(String fileName) throws IOException {
+        return MAPPER.readTree(directory.resolve("expected").resolve(fileName).toFile());
+    }
+
+    private static String getText(LocalCluster cluster, String target) throws Exception {
+        return sendRequest(
+                createRequest(cluster, target)
+                        .header("Accept", target.startsWith("/v1/settlement") ? "text/csv" : "*/*"),
+                cluster.getClusterFile().operatorToken());
+    }
+
+    private static HttpRequest.Builder createRequest(LocalCluster cluster, String target) {
+        return HttpRequest.newBuilder(
+                URI.create(cluster.getClusterFile().nodes().get(0).httpUrl() + target));
+    }
+
+    private static String sendRequest(HttpRequest.Builder request, String token) throws Exception {
+        HttpResponse<String> response = HTTP_CLIENT.send(
+                request.header("Authorization", "Bearer " + token).build(), HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode())
+                .as("%s: %s", response.uri(), response.body())
+                .isEqualTo(200);
+        return response.body();
+    }
+}

@@ -1,0 +1,114 @@
+package org.gridmarket.shard.columns;
+
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.ORDER_ID_FIELD_NUMBER;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * An encoded event, split into its fields without interpreting them. It is reused. The bytes from the first field that is
+ * unknown or out of order are kept whole, so a new field of the event needs no change here.
+ */
+final class EventRow {
+    static final byte[] NO_BYTES = {};
+    /** The bit of {@link #fieldMask} that says that {@link #tail} is not empty. */
+    static final int TAIL_BIT = 0;
+
+    /** Bit N says that field N is present. */
+    int fieldMask;
+    /** By field number. */
+    final byte[][] texts = {NO_BYTES, NO_BYTES, NO_BYTES, NO_BYTES};
+    /** By field number. */
+    final long[] numbers = new long[COMMAND_FIELD_NUMBER];
+    /** The packed values, still in zigzag form. */
+    final LongArrayList command = new LongArrayList();
+
+    final LongArrayList changes = new LongArrayList();
+    byte[] tail = NO_BYTES;
+
+    private final ByteCursor input = new ByteCursor();
+
+    boolean hasField(int field) {
+        return (fieldMask & (1 << field)) != 0;
+    }
+
+    void clear() {
+        Arrays.fill(texts, NO_BYTES);
+        Arrays.fill(numbers, 0);
+        command.clear();
+        changes.clear();
+        fieldMask = 0;
+        tail = NO_BYTES;
+    }
+
+    /** Parses what {@code EventEncoder} wrote. */
+    void parse(byte[] bytes, int offset, int length) {
+        clear();
+        input.bytes = bytes;
+        input.offset = offset;
+        int endOffset = offset + length;
+        for (int field = 1; field <= CHANGES_FIELD_NUMBER && input.offset < endOffset; field++) {
+            if (bytes[input.offset] == getTag(field)) {
+                input.offset++;
+                fieldMask |= 1 << field;
+                parseField(field, input.readVarint());
+            }
+        }
+        if (input.offset < endOffset) {
+            fieldMask |= 1 << TAIL_BIT;
+            tail = Arrays.copyOfRange(bytes, input.offset, endOffset);
+        }
+    }
+
+    private void parseField(int field, long valueOrLength) {
+        if (field <= ORDER_ID_FIELD_NUMBER) {
+            texts[field] = new byte[(int) valueOrLength];
+            input.readBytes(texts[field], 0, texts[field].length);
+        } else if (field < COMMAND_FIELD_NUMBER) {
+            numbers[field] = valueOrLength;
+        } else {
+            LongArrayList values = field == COMMAND_FIELD_NUMBER ? command : changes;
+            for (long endOffset = input.offset + valueOrLength; input.offset < endOffset; ) {
+                values.add(input.readVarint());
+            }
+        }
+    }
+
+    void serialize(ByteCursor output) {
+        for (int field = 1; field <= CHANGES_FIELD_NUMBER; field++) {
+            if (hasField(field)) {
+                output.writeByte(getTag(field));
+                serializeField(field, output);
+            }
+        }
+        output.writeBytes(tail, 0, tail.length);
+    }
+
+    private void serializeField(int field, ByteCursor output) {
+        if (field <= ORDER_ID_FIELD_NUMBER) {
+            output.writeVarint(texts[field].length);
+            output.writeBytes(texts[field], 0, texts[field].length);
+        } else if (field < COMMAND_FIELD_NUMBER) {
+            output.writeVarint(numbers[field]);
+        } else {
+            LongArrayList values = field == COMMAND_FIELD_NUMBER ? command : changes;
+            int length = 0;
+            for (int index = 0; index < values.size(); index++) {
+                length += CodedOutputStream.computeUInt64SizeNoTag(values.getLong(index));
+            }
+            output.writeVarint(length);
+            for (int index = 0; index < values.size(); index++) {
+                output.writeVarint(values.getLong(index));
+            }
+        }
+    }
+
+    private static int getTag(int field) {
+        boolean isNumber = field > ORDER_ID_FIELD_NUMBER && field < COMMAND_FIELD_NUMBER;
+        return field << 3 | (isNumber ? WireFormat.WIRETYPE_VARINT : WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    }
+}

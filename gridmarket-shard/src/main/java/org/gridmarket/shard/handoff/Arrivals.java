@@ -1,0 +1,78 @@
+package org.gridmarket.shard.handoff;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.v1.log.Arrival;
+import org.gridmarket.protocol.v1.log.ArrivalState;
+import org.gridmarket.protocol.v1.log.HandoffDelivery;
+import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.StatementBlock;
+
+/** Where the history holds the statement blocks of the markets that moved here. The public methods are thread-safe. */
+public final class Arrivals {
+    private static final Arrival NO_MOVE =
+            Arrival.newBuilder().setLastBlockPosition(DeviceEvent.NO_POSITION).build();
+
+    private final Map<String, Arrival> arrivalsByMarketId;
+    private final Map<String, Long> pendingPositionsByFeederId;
+    private long pendingStartPosition;
+    private volatile long missingBeforeMillis;
+
+    Arrivals(HandoffState handoff) {
+        ArrivalState state = handoff.getArrivals();
+        arrivalsByMarketId = new ConcurrentSkipListMap<>(state.getArrivalsMap());
+        pendingPositionsByFeederId = new TreeMap<>(state.getPendingBlockPositionsMap());
+        pendingStartPosition = state.getPendingStartPosition();
+        // Under snapshot format 1, an expired event left no statement block.
+        missingBeforeMillis = handoff.hasArrivals() ? state.getMissingBeforeMillis() : handoff.getExpiredBeforeMillis();
+    }
+
+    ArrivalState captureState() {
+        return ArrivalState.newBuilder()
+                .putAllArrivals(arrivalsByMarketId)
+                .putAllPendingBlockPositions(pendingPositionsByFeederId)
+                .setPendingStartPosition(pendingStartPosition)
+                .setMissingBeforeMillis(missingBeforeMillis)
+                .build();
+    }
+
+    public Arrival getArrival(String marketId) {
+        return arrivalsByMarketId.getOrDefault(marketId, NO_MOVE);
+    }
+
+    /** Returns a market time before which the sources of moves emitted the events whose blocks they no longer had, or 0. */
+    public long getMissingBeforeMillis() {
+        return missingBeforeMillis;
+    }
+
+    void startTransfer(long historyPosition) {
+        pendingStartPosition = historyPosition;
+        pendingPositionsByFeederId.clear();
+    }
+
+    void receiveBlocks(HandoffDelivery delivery, HandoffOutput output) {
+        if (delivery.getStatementsExpiredBeforeMillis() > missingBeforeMillis) {
+            missingBeforeMillis = delivery.getStatementsExpiredBeforeMillis();
+        }
+        for (StatementBlock block : delivery.getStatementBlocksList()) {
+            long previousPosition =
+                    pendingPositionsByFeederId.getOrDefault(block.getFeederId(), DeviceEvent.NO_POSITION);
+            pendingPositionsByFeederId.put(block.getFeederId(), output.onCopiedBlock(previousPosition, block));
+        }
+    }
+
+    void completeTransfer(List<String> marketIds) {
+        for (String marketId : marketIds) {
+            arrivalsByMarketId.put(
+                    marketId,
+                    Arrival.newBuilder()
+                            .setStartPosition(pendingStartPosition)
+                            .setLastBlockPosition(
+                                    pendingPositionsByFeederId.getOrDefault(marketId, DeviceEvent.NO_POSITION))
+                            .build());
+        }
+    }
+}

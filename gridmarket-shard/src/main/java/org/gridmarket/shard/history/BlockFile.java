@@ -1,0 +1,89 @@
+package org.gridmarket.shard.history;
+
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.gridmarket.protocol.v1.log.BlockIndex;
+import org.gridmarket.replication.storage.DirectFiles;
+
+/**
+ * An immutable file of blocks, followed by their {@link BlockIndex} and that index's length and CRC-32C. The checksum is
+ * inverted, so that zeros do not pass as an empty index.
+ */
+record BlockFile(Path path, BlockIndex index) {
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+    /** Closing it completes the file, without an fsync. */
+    static final class Writer implements Closeable {
+        private final DataOutputStream output;
+        private final BlockIndex.Builder index = BlockIndex.newBuilder();
+        private long offset;
+
+        Writer(Path path) throws IOException {
+            output = new DataOutputStream(DirectFiles.createFile(path));
+        }
+
+        /** Returns the index, to which the caller adds the block's key. */
+        BlockIndex.Builder addBlock(byte[] block) throws IOException {
+            output.write(block);
+            offset += block.length;
+            return index.addEndOffsets(offset).addChecksums(computeChecksum(block));
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (output) {
+                byte[] bytes = index.build().toByteArray();
+                output.write(bytes);
+                output.writeInt(bytes.length);
+                output.writeInt(~computeChecksum(bytes));
+            }
+        }
+    }
+
+    static BlockFile open(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            long trailerOffset = channel.size() - TRAILER_BYTES;
+            ByteBuffer trailer = ByteBuffer.wrap(readRange(path, channel, trailerOffset, channel.size()));
+            byte[] index = readRange(path, channel, trailerOffset - trailer.getInt(), trailerOffset);
+            return new BlockFile(path, BlockIndex.parseFrom(verifyChecksum(path, index, ~trailer.getInt())));
+        }
+    }
+
+    byte[] readBlock(int blockIndex) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            long startOffset = blockIndex == 0 ? 0 : index.getEndOffsets(blockIndex - 1);
+            byte[] block = readRange(path, channel, startOffset, index.getEndOffsets(blockIndex));
+            return verifyChecksum(path, block, index.getChecksums(blockIndex));
+        }
+    }
+
+    static int computeChecksum(byte[] bytes) {
+        return Hashing.crc32c().hashBytes(bytes).asInt();
+    }
+
+    private static byte[] verifyChecksum(Path path, byte[] bytes, int expectedChecksum) throws IOException {
+        if (computeChecksum(bytes) != expectedChecksum) {
+            throw new InvalidRecordException(path, "has a block or an index with a wrong checksum");
+        }
+        return bytes;
+    }
+
+    private static byte[] readRange(Path path, FileChannel channel, long startOffset, long endOffset)
+            throws IOException {
+        if (startOffset < 0 || endOffset < startOffset) {
+            throw new InvalidRecordException(path, "has no valid index");
+        }
+        ByteBuffer buffer = ByteBuffer.allocate((int) (endOffset - startOffset));
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, startOffset + buffer.position()) < 0) {
+                throw new InvalidRecordException(path, "is shorter than " + endOffset + " bytes");
+            }
+        }
+        return buffer.array();
+    }
+}
