@@ -7,12 +7,8 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,7 +21,6 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
-import org.gridmarket.core.simulation.FaultSimulation;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
@@ -73,8 +68,8 @@ class GoldenSnapshotTest {
 
     /** A log stores inputs, so a replica with other behaviour would recompute other fills from it. */
     @Test
-    void behaviourChangesOnlyWithRulesVersion() throws IOException, NoSuchAlgorithmException {
-        String actual = "RULES_VERSION " + MarketShard.RULES_VERSION + ": " + computeBehaviourDigest() + "\n";
+    void behaviourChangesOnlyWithRulesVersion() throws Exception {
+        String actual = RulesDigest.computeDigest();
         if (Boolean.getBoolean("regenerateGolden")) {
             Files.writeString(DIGEST_FILE, actual);
         }
@@ -83,21 +78,6 @@ class GoldenSnapshotTest {
                 .as(
                         "digest of the engine's outputs; raise MarketShard.RULES_VERSION if a release has this version, then regenerate")
                 .isEqualTo(Files.readString(DIGEST_FILE));
-    }
-
-    /** Returns the SHA-256 of the events, settlement and final state of fixed fault simulations. */
-    private static String computeBehaviourDigest() throws NoSuchAlgorithmException {
-        MessageDigest digest = MessageDigest.getInstance("SHA-256");
-        for (long seed = 1; seed <= 20; seed++) {
-            FaultSimulation simulation = new FaultSimulation(seed);
-            simulation.runSteps();
-            TestGrid grid = simulation.getGrid();
-            digest.update(
-                    List.of(grid.getEvents(), grid.listSettlement()).toString().getBytes(StandardCharsets.UTF_8));
-            grid.getShards()
-                    .forEach(shard -> Snapshots.takeSnapshot(shard.getEngine()).forEach(digest::update));
-        }
-        return HexFormat.of().formatHex(digest.digest());
     }
 
     private static List<ByteBuffer> readChunks() throws IOException {

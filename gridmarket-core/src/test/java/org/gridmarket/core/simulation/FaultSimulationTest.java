@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.EventType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs {@link FaultSimulation} for a range of seeds. To choose the range, or to repeat one failing seed:
@@ -28,6 +30,21 @@ class FaultSimulationTest {
     @Test
     void invariantsHoldWithTightLimits() throws Exception {
         checkSeeds(RandomWorkload.Profile.TIGHT, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 4, 5, 6})
+    void invariantsHoldOverSeveralDaysOfTheDefaultPolicy(long seed) {
+        MultiDaySimulation simulation = new MultiDaySimulation(seed);
+
+        simulation.runDays();
+
+        assertThat(simulation.getExplanations())
+                .anyMatch(explanation -> explanation.homeShortfallPpm() > 0, "has a shortfall")
+                .anyMatch(
+                        explanation -> explanation.countedWh()
+                                < explanation.order().terms().energyWh(),
+                        "is capped");
     }
 
     private static void checkSeeds(RandomWorkload.Profile profile, long defaultSeedCount) throws Exception {
