@@ -7,6 +7,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.HttpException;
 
 /**
  * The last event that a client has of a device. A restore issues sequences again, and {@code timeMillis} distinguishes the
@@ -36,7 +37,13 @@ record EventCursor(long sequence, long timeMillis) {
     }
 
     CompletableFuture<EventPage> readPage(Queries queries, String deviceId, int limit) {
-        return queries.listDeviceEvents(deviceId, sequence, timeMillis, limit);
+        return queries.listDeviceEvents(deviceId, sequence, timeMillis, limit).thenApply(page -> {
+            if (sequence > page.lastSequence()) {
+                throw HttpException.expired("device '" + deviceId + "' has no event " + sequence
+                        + "; a restore or a forced recovery may have lost it");
+            }
+            return page;
+        });
     }
 
     /** Returns the cursor after {@code page}, which was read from this one. */

@@ -53,7 +53,8 @@ final class EventStream implements Response.StreamedBody {
 
     /** An idle poll omits the time of the cursor, because checking it reads the disk. */
     private CompletableFuture<String> pollEvents(Executor worker, long idleMillis) {
-        return queries.listDeviceEvents(deviceId, cursor.sequence(), 1)
+        return new EventCursor(cursor.sequence(), 0)
+                .readPage(queries, deviceId, 1)
                 .thenComposeAsync(
                         page -> {
                             if (!page.events().isEmpty()) {

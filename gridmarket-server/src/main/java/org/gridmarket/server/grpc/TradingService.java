@@ -130,11 +130,11 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     private static boolean isCursorLost(ListDeviceEventsRequest request, DeviceDetail device, DeviceHistory history)
             throws IOException {
         long sequence = request.getAfterSequence();
-        if (sequence > device.lastEventSequence()) {
-            return true;
-        }
         if (sequence <= 0 || request.getAfterTimeMillis() == 0) {
             return false;
+        }
+        if (sequence > device.lastEventSequence()) {
+            return true;
         }
         try {
             var batch = history.listEvents(request.getDeviceId(), device.lastPosition(), sequence, sequence);

@@ -128,7 +128,7 @@ class ShardServicesTest {
                 .extracting(DecodedEvent::getSequence)
                 .containsExactly(701L, 702L, 703L);
         assertThat(client.listEvents("far-1", 1499, 10)).hasSize(1);
-        assertThat(client.listEvents("far-1", 1500, 10)).isEmpty();
+        assertThat(client.listEvents("far-1", Long.MAX_VALUE, 10)).isEmpty();
         assertFails(
                 Status.Code.OUT_OF_RANGE,
                 () -> TradingServiceGrpc.newBlockingStub(connect(VIEWER))
@@ -136,6 +136,7 @@ class ShardServicesTest {
                                 .setShardId(FAR_SHARD)
                                 .setDeviceId("far-1")
                                 .setAfterSequence(1501)
+                                .setAfterTimeMillis(1)
                                 .build()));
         assertThat(client.submit(commands).getUndecidedList())
                 .extracting(repeat ->
