@@ -7,6 +7,6 @@ import org.gridmarket.protocol.DecodedEvent;
 @FunctionalInterface
 public interface EventBatchListener {
 
-    /** @param watermark the shard's position, before which every selected event has now been delivered */
+    /** Receives a batch. {@code watermark} is the position before which every selected event has now been delivered */
     void onEvents(int shardId, List<DecodedEvent> events, long watermark);
 }
