@@ -51,7 +51,7 @@ final class Routing {
     /** Asks a node for a newer table, or joins the token's refresh in progress. */
     CompletableFuture<RoutingTable> refresh(String token) {
         CompletableFuture<RoutingTable> refresh = refreshesByToken.compute(
-                token, (key, current) -> current == null || current.isDone() ? fetchTable(token) : current);
+                token, (key, current) -> current == null || current.isDone() ? fetchTable(token, false) : current);
         return refresh.whenComplete((newTable, failure) -> refreshesByToken.remove(token, refresh));
     }
 
@@ -63,12 +63,15 @@ final class Routing {
         }
     }
 
-    /** Returns the cached table if it has all {@code marketIds}, and otherwise a refreshed one. */
+    /** Returns the cached table if it has all {@code marketIds}, and otherwise one that lacks only markets that do not exist. */
     CompletableFuture<RoutingTable> resolve(String token, Collection<String> marketIds) {
         RoutingTable cached = table;
         return cached.version() > 0 && cached.markets().keySet().containsAll(marketIds)
                 ? CompletableFuture.completedFuture(cached)
-                : refresh(token);
+                : refresh(token)
+                        .thenCompose(refreshed -> refreshed.markets().keySet().containsAll(marketIds)
+                                ? CompletableFuture.completedFuture(refreshed)
+                                : fetchTable(token, true));
     }
 
     /**
@@ -81,7 +84,8 @@ final class Routing {
 
     /** Runs {@code call} with the id of the shard that hosts {@code marketId}. */
     <T> CompletableFuture<T> callMarketShard(String token, String marketId, IntFunction<CompletableFuture<T>> call) {
-        return callWithTable(token, current -> call.apply(current.getShardId(marketId)));
+        return resolve(token, List.of(marketId))
+                .thenCompose(resolved -> callWithTable(token, current -> call.apply(current.getShardId(marketId))));
     }
 
     /** Makes a quick, read-only call, and moves on to another node if one is slow. */
@@ -108,9 +112,10 @@ final class Routing {
         return RetryingCall.start(connections, getLeader(shardId), request, connections.getOptions().timeout);
     }
 
-    private CompletableFuture<RoutingTable> fetchTable(String token) {
+    private CompletableFuture<RoutingTable> fetchTable(String token, boolean latest) {
         GetRoutingTableRequest request = GetRoutingTableRequest.newBuilder()
                 .setKnownVersion(table.version())
+                .setLatest(latest)
                 .build();
         return readFromAnyNode(new UnaryRequest<>(token, RoutingServiceGrpc.getGetRoutingTableMethod(), request))
                 .thenApply(this::adoptTable);

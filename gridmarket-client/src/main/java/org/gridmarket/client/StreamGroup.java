@@ -118,7 +118,8 @@ final class StreamGroup {
         List<Unrouted> waiting = unroutedByFeederId.computeIfAbsent(command.feederId(), id -> new ArrayList<>());
         waiting.add(new Unrouted(command, refusingShardId));
         if (waiting.size() == 1) {
-            routing.refresh(token).whenComplete((table, failure) -> routeWaiting(command.feederId(), failure));
+            (refusingShardId == NO_SHARD ? routing.resolve(token, List.of(command.feederId())) : routing.refresh(token))
+                    .whenComplete((table, failure) -> routeWaiting(command.feederId(), failure));
         }
     }
 

@@ -15,6 +15,7 @@ import org.gridmarket.client.ClientException.Kind;
 import org.gridmarket.client.ScriptedCluster.Step;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +39,18 @@ class GridClientTest {
     void stopCluster() {
         client.close();
         cluster.close();
+    }
+
+    @Test
+    void findsAFeederThatTheNodesHaveNotCachedYet() {
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+
+        client.send(
+                new Command("d1", 1, Action.CANCEL, "order", null, Command.NO_QUOTE),
+                ScriptedCluster.UNCACHED_FEEDER_ID,
+                result::complete);
+
+        assertThat(result.join()).isInstanceOf(CommandResult.Decided.class);
     }
 
     @Test

@@ -58,6 +58,10 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 final class ScriptedCluster implements AutoCloseable {
     static final String TOKEN = "valid";
     static final String FEEDER_ID = "f";
+
+    /** A feeder that the control shard has committed, and the nodes have not cached. */
+    static final String UNCACHED_FEEDER_ID = "new";
+
     static final int SHARD_ID = 1;
 
     /** What the leader does with a batch. */
@@ -208,6 +212,9 @@ final class ScriptedCluster implements AutoCloseable {
                     .setMarketId(FEEDER_ID)
                     .setKind(OperationProto.NodeKind.NODE_KIND_FEEDER)
                     .setShardId(SHARD_ID);
+            if (request.getLatest()) {
+                table.setVersion(2).addMarkets(table.getMarkets(0).toBuilder().setMarketId(UNCACHED_FEEDER_ID));
+            }
             sendResponse(observer, table.build());
         }
     }

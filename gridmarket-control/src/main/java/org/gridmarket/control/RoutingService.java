@@ -4,6 +4,8 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.access.Caller;
@@ -20,12 +22,17 @@ import org.gridmarket.protocol.v1.GetRoutingTableResponse;
 import org.gridmarket.protocol.v1.OperationProto.NodeKind;
 import org.gridmarket.protocol.v1.RoutingServiceGrpc;
 import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the routing table and the clock to any authenticated caller, from the node's own state. */
 public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplBase {
     private final ControlPlane control;
     private final Supplier<OptionalLong> marketMillis;
     private final boolean tls;
+    private final Executor executor = CallExecutors.createExecutor("routing-call", 1);
+    private @Nullable CompletableFuture<ControlView> nextRead;
 
     public RoutingService(ControlPlane control, Supplier<OptionalLong> marketMillis, boolean tls) {
         this.control = control;
@@ -35,7 +42,35 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
 
     @Override
     public void getRoutingTable(GetRoutingTableRequest request, StreamObserver<GetRoutingTableResponse> observer) {
-        ControlState state = control.getView().getState();
+        Statuses.respond(
+                observer,
+                () -> (request.getLatest() ? readLatestView() : CompletableFuture.completedFuture(control.getView()))
+                        .thenApply(view -> createTable(view.getState(), request)));
+    }
+
+    /** All calls that arrive during one read of the control shard share the next. */
+    private synchronized CompletableFuture<ControlView> readLatestView() {
+        if (nextRead == null) {
+            nextRead = CompletableFuture.supplyAsync(this::runNextRead, executor);
+        }
+        return nextRead;
+    }
+
+    private ControlView runNextRead() {
+        synchronized (this) {
+            nextRead = null;
+        }
+        try {
+            return control.createProposer().readLatestView();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw Status.UNAVAILABLE
+                    .withDescription("the node is shutting down")
+                    .asRuntimeException();
+        }
+    }
+
+    private GetRoutingTableResponse createTable(ControlState state, GetRoutingTableRequest request) {
         GetRoutingTableResponse.Builder table =
                 GetRoutingTableResponse.newBuilder().setVersion(state.getVersion());
         if (request.getKnownVersion() != state.getVersion()) {
@@ -43,8 +78,7 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
             addShards(table, state);
             addMarkets(table, state);
         }
-        observer.onNext(table.build());
-        observer.onCompleted();
+        return table.build();
     }
 
     @Override
