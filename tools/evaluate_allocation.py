@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
 """Measures the figures of docs/allocation-quality.md and prints them as Markdown tables.
 
-CHECKER is an independent Python checker, check_run.py, that is not part of this project. It is run to count violations,
-and imported for its scenario reader and hindsight optimum. Scenarios and optimums are cached in WORK_DIRECTORY.
+check_run.py counts violations and solves the hindsight optimum. Scenarios and optimums are cached in WORK_DIRECTORY.
 Needs numpy and scipy. Exits with 1 if the checker reports a violation.
 """
 
 import argparse
 import json
+import math
 import re
-import runpy
 import shlex
 import subprocess
 import sys
@@ -21,32 +20,46 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from statistics import fmean, median
-from types import SimpleNamespace
 from typing import Any
 
+import check_run
+from check_run import OrderKey, Row
 from scipy.optimize import linprog
 from scipy.sparse import coo_matrix
 
 SLOT_MILLIS = 1_800_000
 HOUR_MILLIS = 3_600_000
 LEVELS = ("gold", "silver", "bronze")
-Row = dict[str, str]
-OrderKey = tuple[str, str]
+TOOLS_DIRECTORY = Path(__file__).resolve().parent
+WHOLE_NETWORK = "*"
 
 
 @dataclass(frozen=True)
 class Case:
-    """A generated scenario. Fairness is measured over the homes behind `fairness_node`, if there is one."""
+    """A generated scenario. Fairness is measured over the homes behind `fairness_node`, if there is one.
+
+    `generate_arguments` are those of `gridmarket generate`, unless they start with a script in generators/.
+    """
 
     generate_arguments: str
     side: str = "buy"
     fairness_node: str | None = None
     solves_energy_optimum: bool = True
     solves_cost_optimum: bool = False
+    solves_optimum_after_cancels: bool = False
 
 
 FORTNIGHT = "scarce-fortnight --scale 0.0005"
 CASES = {
+    **{
+        f"{name}-{period}": Case(
+            f"{script} --days {day_count}",
+            fairness_node=WHOLE_NETWORK if day_count > 1 else None,
+            solves_optimum_after_cancels=name == "city",
+        )
+        for name, script in (("city", "city_churn.py"), ("suburb", "cold_suburb.py"), ("rural", "rural_solar.py"))
+        for period, day_count in (("day", 1), ("fortnight", 14))
+    },
     "evening-peak": Case("evening-peak"),
     "wind-drop": Case("wind-drop"),
     "herding": Case("herding"),
@@ -81,7 +94,7 @@ class Home:
 
 
 def compute_served_percent(homes: list[Home]) -> float:
-    return fmean(100 * home.served_wh / home.requested_wh for home in homes)
+    return fmean(100 * home.served_wh / home.requested_wh for home in homes) if homes else math.nan
 
 
 def count_cancelled_energy(home: Home) -> Home:
@@ -106,7 +119,7 @@ def compute_worst_percent(
         percents = [compute_served_percent([home]) for home in homes]
         average_percent = compute_average(percents)
         ratios += [percent / average_percent if average_percent else 1 for percent in percents]
-    return 100 * fmean(sorted(ratios)[: max(1, len(ratios) // 100)])
+    return 100 * fmean(sorted(ratios)[: max(1, len(ratios) // 100)]) if ratios else math.nan
 
 
 def compute_quintile_gap(groups: Iterable[list[Home]], get_sort_key: Callable[[Home], float]) -> float:
@@ -122,28 +135,53 @@ def compute_quintile_gap(groups: Iterable[list[Home]], get_sort_key: Callable[[H
 class Run:
     """A scenario and the net energy that a simulation gave each order in each slot."""
 
-    def __init__(self, checker_path: Path, scenario_directory: Path, output_directory: Path) -> None:
-        self.checker = SimpleNamespace(**runpy.run_path(str(checker_path)))
-        self.scenario = self.checker.Scenario(scenario_directory)
+    def __init__(self, scenario_directory: Path, output_directory: Path) -> None:
+        self.scenario = check_run.Scenario(scenario_directory)
         self.orders: dict[OrderKey, Row] = {
             key: revisions[-1]
             for key, revisions in self.scenario.revisions.items()
             if all(revision["action"] != "cancel" for revision in revisions)
         }
         self.import_wh: dict[OrderKey, Counter[int]] = defaultdict(Counter)
-        for fill in self.checker.read_rows(output_directory / "fills.csv"):
-            slot = self.checker.parse_time(fill["start"]) // SLOT_MILLIS
+        self.last_prices: dict[int, float] = {}
+        for fill in check_run.read_rows(output_directory / "fills.csv"):
+            slot = check_run.parse_time(fill["start"]) // SLOT_MILLIS
             self.import_wh[fill["device_id"], fill["order_id"]][slot] += int(fill["energy_wh"])
+            if fill["kind"] == "fill" and int(fill["energy_wh"]):
+                self.last_prices[slot] = float(fill["amount_gbp"]) * 10**6 / int(fill["energy_wh"])
 
     def get_placement_millis(self, key: OrderKey) -> int:
-        return int(self.checker.parse_time(self.scenario.revisions[key][0]["time"]))
+        return int(check_run.parse_time(self.scenario.revisions[key][0]["time"]))
 
     def get_window_millis(self, key: OrderKey) -> tuple[int, int]:
-        start, end = (self.checker.parse_time(self.orders[key][column]) for column in ("earliest_start", "deadline"))
+        start, end = (check_run.parse_time(self.orders[key][column]) for column in ("earliest_start", "deadline"))
         return max(start, self.get_placement_millis(key)), end
 
     def compute_served_wh(self, key: OrderKey) -> int:
-        return int(min(self.checker.parse_kilo(self.orders[key]["energy_kwh"]), abs(self.import_wh[key].total())))
+        return int(min(check_run.parse_kilo(self.orders[key]["energy_kwh"]), abs(self.import_wh[key].total())))
+
+    def compute_eligible_wh(self, key: OrderKey) -> int:
+        """Returns the part of a buy that fits the slots whose last price it accepts, and at least what it got."""
+        order, (start, end) = self.orders[key], self.get_window_millis(key)
+        limit_price = float(order["limit_price_per_mwh"] or math.inf)
+        millis = sum(
+            min(end, (slot + 1) * SLOT_MILLIS) - max(start, slot * SLOT_MILLIS)
+            for slot in range(start // SLOT_MILLIS, -(-end // SLOT_MILLIS))
+            if self.last_prices.get(slot, math.inf) <= limit_price
+        )
+        window_wh = check_run.parse_kilo(order["max_power_kw"]) * millis // HOUR_MILLIS
+        return max(self.compute_served_wh(key), min(window_wh, check_run.parse_kilo(order["energy_kwh"])))
+
+    def compute_optimum_after_cancels_wh(self, side: str) -> float:
+        """Returns the optimum in the headroom that the run's deliveries to cancelled orders have left."""
+        base_load = self.scenario.base_load.copy()
+        for key in self.import_wh.keys() - self.orders.keys():
+            for node_id in self.scenario.get_device_path(key[0]):
+                for slot, energy_wh in self.import_wh[key].items():
+                    self.scenario.base_load[node_id, slot] += energy_wh * HOUR_MILLIS // SLOT_MILLIS
+        optimum_wh = self.compute_optimum_wh(side)
+        self.scenario.base_load = base_load
+        return optimum_wh
 
     def compute_optimum_wh(self, side: str) -> float:
         """Returns the hindsight optimum. Groups of orders that share no slot are solved separately."""
@@ -155,14 +193,14 @@ class Run:
                 groups.append({})
             groups[-1][key] = self.orders[key]
             last_slot = max(last_slot, end // SLOT_MILLIS)
-        return float(sum(self.checker.compute_optimum(self.scenario, group, side) for group in groups))
+        return float(sum(check_run.compute_optimum(self.scenario, group, side) for group in groups))
 
     def compute_slot_bounds_wh(self, key: OrderKey, reschedule: bool) -> dict[int, float]:
         """Returns the most energy that the order can take in each slot, which is never less than the run gave it."""
         bounds_wh = {slot: float(abs(energy_wh)) for slot, energy_wh in self.import_wh[key].items()}
         if reschedule and key in self.orders:
             start, end = self.get_window_millis(key)
-            watts = self.checker.parse_kilo(self.orders[key]["max_power_kw"])
+            watts = check_run.parse_kilo(self.orders[key]["max_power_kw"])
             for slot in range(start // SLOT_MILLIS, -(-end // SLOT_MILLIS)):
                 millis = min(end, (slot + 1) * SLOT_MILLIS) - max(start, slot * SLOT_MILLIS)
                 bounds_wh[slot] = max(bounds_wh.get(slot, 0), watts * millis / HOUR_MILLIS)
@@ -182,7 +220,7 @@ class Run:
         supplied_slots = set()
         for key, slot_wh in self.import_wh.items():
             root = self.scenario.get_device_path(key[0])[-1]
-            sign = self.checker.get_sign(self.scenario.revisions[key][0])
+            sign = check_run.get_sign(self.scenario.revisions[key][0])
             totals_wh[row_indexes[key]] = abs(slot_wh.total())
             for slot, bound_wh in self.compute_slot_bounds_wh(key, reschedule).items():
                 entries += [(1, row_indexes[key], len(bounds)), (-sign, row_indexes[root, slot], len(bounds))]
@@ -224,12 +262,18 @@ class Run:
         }
 
     def list_homes(self, node_id: str) -> list[Home]:
+        """Returns the homes behind the node, each at the level at which it placed most of its orders."""
+        level_counts: dict[str, Counter[str]] = defaultdict(Counter)
+        for key, revisions in self.scenario.revisions.items():
+            level_counts[self.scenario.devices[key[0]]["home_id"]][revisions[0]["service_level"]] += 1
         homes: dict[str, Home] = {}
         for key, order in self.orders.items():
-            if order["side"] == "buy" and node_id in self.scenario.get_device_path(key[0]):
+            is_selected = order["side"] == "buy" and node_id in (WHOLE_NETWORK, *self.scenario.get_device_path(key[0]))
+            if is_selected and (eligible_wh := self.compute_eligible_wh(key)):
                 device = self.scenario.devices[key[0]]
-                home = homes.setdefault(device["home_id"], Home(device["feeder_id"], order["service_level"]))
-                home.requested_wh += self.checker.parse_kilo(order["energy_kwh"])
+                level = level_counts[device["home_id"]].most_common(1)[0][0]
+                home = homes.setdefault(device["home_id"], Home(device["feeder_id"], level))
+                home.requested_wh += eligible_wh
                 home.served_wh += self.compute_served_wh(key)
                 home.arrival_hours.append((self.get_placement_millis(key) / HOUR_MILLIS - 12) % 24)
         for key, slot_wh in self.import_wh.items():
@@ -274,7 +318,8 @@ def measure_cost(run: Run, summary: dict[str, Any]) -> Row:
     }
 
 
-def measure_share_of_optimum(run: Run, side: str, cache_path: Path) -> Row:
+def measure_share_of_optimum(run: Run, case: Case, cache_path: Path) -> Row:
+    side = case.side
     if not cache_path.exists():
         cache_path.write_text(str(run.compute_optimum_wh(side)))
     served_wh = sum(run.compute_served_wh(key) for key, order in run.orders.items() if order["side"] == side)
@@ -287,6 +332,9 @@ def measure_share_of_optimum(run: Run, side: str, cache_path: Path) -> Row:
     return {
         "% of optimum": f"{100 * served_wh / optimum_wh:.1f}",
         "To cancelled orders": f"{100 * cancelled_wh / optimum_wh:.1f}",
+        "% of what they left": f"{100 * served_wh / run.compute_optimum_after_cancels_wh(side):.1f}"
+        if case.solves_optimum_after_cancels
+        else "-",
     }
 
 
@@ -299,8 +347,8 @@ def describe_summary(summary: dict[str, Any], side: str) -> Row:
     }
 
 
-def count_violations(checker_path: Path, scenario_directory: Path, output_directory: Path) -> int:
-    command = [sys.executable, str(checker_path), str(scenario_directory), str(output_directory)]
+def count_violations(scenario_directory: Path, output_directory: Path) -> int:
+    command = [sys.executable, check_run.__file__, str(scenario_directory), str(output_directory)]
     result = subprocess.run(command, capture_output=True, text=True)
     match = re.search(r"^violations (\d+)", result.stdout, re.MULTILINE)
     if match is None:
@@ -317,23 +365,35 @@ def run_gridmarket(options: argparse.Namespace, arguments: list[str], output_dir
         raise RuntimeError(f"gridmarket {shlex.join(arguments)} exited with {result.returncode}: {result.stderr}")
 
 
+def generate_scenario(options: argparse.Namespace, arguments: list[str], output_directory: Path) -> None:
+    if arguments[0].endswith(".py"):
+        script = TOOLS_DIRECTORY / "generators" / arguments[0]
+        subprocess.run(
+            [sys.executable, script, *arguments[1:], "--output-directory", output_directory],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
+    else:
+        run_gridmarket(options, ["generate", *arguments], output_directory)
+
+
 def evaluate_case(options: argparse.Namespace, name: str, seed: int) -> dict[str, Row]:
     """Simulates one case, and returns its row of each table that applies to it."""
     case = CASES[name]
     scenario_directory = options.work_directory / f"{name}-seed-{seed}"
     if not scenario_directory.exists():
-        run_gridmarket(options, ["generate", *case.generate_arguments.split(), f"--seed={seed}"], scenario_directory)
-    service: Row = {"Violations": "-", "% of optimum": "-", "To cancelled orders": "-"}
+        generate_scenario(options, [*case.generate_arguments.split(), f"--seed={seed}"], scenario_directory)
+    service: Row = {"Violations": "-", "% of optimum": "-", "To cancelled orders": "-", "% of what they left": "-"}
     with tempfile.TemporaryDirectory(dir=options.work_directory) as directory_name:
         output_directory = Path(directory_name)
         parameters = [f"--parameter={parameter}" for parameter in options.parameter]
         run_gridmarket(options, ["simulate", str(scenario_directory), "--no-comparison", *parameters], output_directory)
         if not options.no_violation_check:
-            service["Violations"] = str(count_violations(options.checker, scenario_directory, output_directory))
-        run = Run(options.checker, scenario_directory, output_directory)
+            service["Violations"] = str(count_violations(scenario_directory, output_directory))
+        run = Run(scenario_directory, output_directory)
         summary = json.loads((output_directory / "summary.json").read_text())
     if case.solves_energy_optimum:
-        service |= measure_share_of_optimum(run, case.side, scenario_directory.with_suffix(".optimum"))
+        service |= measure_share_of_optimum(run, case, scenario_directory.with_suffix(".optimum"))
     tables = {"Service": service | describe_summary(summary, case.side)}
     if case.fairness_node:
         tables["Fairness"] = measure_fairness(run, case.fairness_node)
@@ -351,14 +411,13 @@ def print_table(title: str, rows: list[Row]) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("checker", type=Path, metavar="CHECKER")
     parser.add_argument("work_directory", type=Path, metavar="WORK_DIRECTORY")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seeds", nargs="+", type=int, required=True)
     parser.add_argument("--parameter", action="append", default=[], metavar="NAME=VALUE", help="passed to simulate")
     parser.add_argument("--no-violation-check", action="store_true", help="skip the checker's run")
     parser.add_argument("--jobs", type=int, default=4, help="the number of cases that run at once")
-    parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[1] / "gridmarket")
+    parser.add_argument("--launcher", type=Path, default=TOOLS_DIRECTORY.parent / "gridmarket")
     return parser.parse_args()
 
 

@@ -23,7 +23,8 @@ from itertools import count, cycle
 from pathlib import Path
 from typing import Any
 
-from evaluate_allocation import LEVELS, Row, Run, compute_served_percent, group_homes, measure_fairness, print_table
+from check_run import Row
+from evaluate_allocation import LEVELS, Run, compute_served_percent, group_homes, measure_fairness, print_table
 
 NODE_COUNT = 3
 HERD_START_SECOND = 10
@@ -389,7 +390,7 @@ def run_hot_spot(options: argparse.Namespace, failures: list[str]) -> None:
         )
     rows, served_percents = [], []
     for name in injectors:
-        run = Run(options.checker, scenario_directory, options.work_directory / name)
+        run = Run(scenario_directory, options.work_directory / name)
         homes_by_level = group_homes(run.list_homes(SUBSTATION_ID), lambda home: home.level)
         served_percents.append([compute_served_percent(homes_by_level[level]) for level in LEVELS])
         served = " / ".join(f"{percent:.1f}" for percent in served_percents[-1])
@@ -415,7 +416,6 @@ def parse_options() -> argparse.Namespace:
     herding.add_argument("--first-core", type=int, default=0, help="passed to bench")
     hot_spot = scenarios.add_parser("hot-spot")
     hot_spot.set_defaults(run_scenario=run_hot_spot)
-    hot_spot.add_argument("checker", type=Path, metavar="CHECKER", help="as for evaluate_allocation.py")
     hot_spot.add_argument("--scale", type=float, default=0.003, help="from 0.003, the substation has 600 feeders")
     hot_spot.add_argument("--days", type=int, choices=range(2, 15), default=4)
     hot_spot.add_argument("--clock-speed", type=int, default=250)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Computes the hindsight bounds of journal/allocation-comparison.md for one simulation.
 
-Usage: allocation_bounds.py fairness|relief CHECKER SCENARIO_DIRECTORY OUTPUT_DIRECTORY
+Usage: allocation_bounds.py fairness|relief SCENARIO_DIRECTORY OUTPUT_DIRECTORY
 """
 
 import sys
@@ -12,7 +12,8 @@ from scipy.optimize import OptimizeResult, linprog
 from scipy.sparse import coo_matrix
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
-from evaluate_allocation import HOUR_MILLIS, SLOT_MILLIS, OrderKey, Run, measure_fairness  # noqa: E402
+from check_run import OrderKey, get_sign, parse_kilo  # noqa: E402
+from evaluate_allocation import HOUR_MILLIS, SLOT_MILLIS, Run, measure_fairness  # noqa: E402
 
 SHARE_STEP_COUNT = 500
 
@@ -43,7 +44,7 @@ def equalize_shares(run: Run, homes: list[list[OrderKey]]) -> None:
     """Redistributes what `homes` received in each slot, so that their shares served are as equal as possible."""
     program, slot_wh, order_keys = Program(), Counter[int](), {}
     for home, keys in enumerate(homes):
-        requested_wh = {key: run.checker.parse_kilo(run.orders[key]["energy_kwh"]) for key in keys}
+        requested_wh = {key: parse_kilo(run.orders[key]["energy_kwh"]) for key in keys}
         program.limits["home", home] = 0
         # Each further step of a home's share costs more.
         for step in range(SHARE_STEP_COUNT):
@@ -80,12 +81,12 @@ def print_relief_bound(run: Run) -> None:
     program, scenario = Program(), run.scenario
     for key, order in run.orders.items():
         sign, path, (start, end) = (
-            run.checker.get_sign(order),
+            get_sign(order),
             scenario.get_device_path(key[0]),
             run.get_window_millis(key),
         )
         limit_price = order["limit_price_per_mwh"]
-        program.limits[key] = run.checker.parse_kilo(order["energy_kwh"])
+        program.limits[key] = parse_kilo(order["energy_kwh"])
         for slot in range(start // SLOT_MILLIS, -(-end // SLOT_MILLIS)):
             prices = scenario.get_energy_prices(path[-1], slot)
             if any(not limit_price or sign * price <= sign * float(limit_price) for price in prices):
@@ -95,7 +96,7 @@ def print_relief_bound(run: Run) -> None:
                     instants = (slot * SLOT_MILLIS, (slot + 1) * SLOT_MILLIS - 1)
                     program.limits[node, slot] = -max(scenario.get_headroom(node, instant)[0] for instant in instants)
                     terms[node, slot] = 1 if sign < 0 else -millis / SLOT_MILLIS
-                watts = run.checker.parse_kilo(order["max_power_kw"])
+                watts = parse_kilo(order["max_power_kw"])
                 program.columns.append((min(0, sign) * millis / HOUR_MILLIS, watts, terms))
     sold_wh = sum(run.compute_served_wh(key) for key, order in run.orders.items() if order["side"] == "sell")
     bound_wh, optimum_wh = -program.minimize_cost().fun, run.compute_optimum_wh("sell")
