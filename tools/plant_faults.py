@@ -106,6 +106,13 @@ BUGS = {
         "--nodes 3 --kinds kill_leader",
         ("DETERMINISM",),
     ),
+    "late-change-executes": PlantedBug(
+        "protocol.change.ChangeLedger",
+        r"&& isLater\(write\.ticket\(\), ticket\)",
+        "&& false",
+        "--nodes 3 --kinds isolate_leader,pause_leader",
+        ("CHANGE_ORDER",),
+    ),
 }
 
 

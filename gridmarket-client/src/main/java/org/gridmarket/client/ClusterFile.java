@@ -4,13 +4,21 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +101,12 @@ public record ClusterFile(String operatorToken, @Nullable String caCertificate, 
         }
     }
 
+    /** Returns a builder of HTTP clients that trust this cluster's certificate authority. */
+    public HttpClient.Builder createHttpClientBuilder() {
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        return caCertificate == null ? builder : builder.sslContext(createSslContext(caCertificate));
+    }
+
     /** Omits the token. */
     @Override
     public String toString() {
@@ -102,6 +116,26 @@ public record ClusterFile(String operatorToken, @Nullable String caCertificate, 
     private static void checkPresent(String field, @Nullable Object value) {
         if (value == null) {
             throw new InvalidInputException("field '" + field + "' is missing");
+        }
+    }
+
+    private static SSLContext createSslContext(String caCertificatePem) {
+        try {
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            trustStore.setCertificateEntry(
+                    "ca",
+                    CertificateFactory.getInstance("X.509")
+                            .generateCertificate(
+                                    new ByteArrayInputStream(caCertificatePem.getBytes(StandardCharsets.UTF_8))));
+            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(trustStore);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException exception) {
+            throw new InvalidInputException(
+                    FILE_NAME + ": caCertificate is invalid: " + exception.getMessage(), exception);
         }
     }
 }

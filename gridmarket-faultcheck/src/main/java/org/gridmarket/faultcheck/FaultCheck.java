@@ -18,7 +18,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
@@ -41,6 +43,7 @@ import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.scenario.result.SettlementWriter;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.ScenarioLoader;
@@ -53,10 +56,10 @@ public final class FaultCheck {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
-    /** What happens to the cluster while the workload runs. */
+    /** What happens to the cluster during or after the workload. */
     @FunctionalInterface
     private interface Disturbance {
-        void run(Recorder recorder) throws InterruptedException, ExecutionException;
+        void run(Recorder recorder) throws IOException, InterruptedException, ExecutionException;
     }
 
     private final Path outputDirectory;
@@ -82,19 +85,33 @@ public final class FaultCheck {
         CheckScenario scenario = new CheckScenario(
                 options.clock().simulated() ? options.clock().startMillis() : System.currentTimeMillis());
         List<FaultResult> results = new ArrayList<>();
-        try (FaultCluster cluster = new FaultCluster();
-                GridClient client = createClient(cluster.startCluster(
-                        options, scenario, getRetention(), outputDirectory.resolve("injection")))) {
-            new ClusterMonitor(client, () -> {}).awaitHealthy();
-            recordRun(
-                    client,
-                    scenario,
-                    recorder -> new FaultSchedule(
-                                    cluster, new ClusterObserver(client, recorder, findings), workloadOptions.seed())
-                            .injectFaults(kinds, faultCount, result -> {
-                                results.add(result);
-                                output.accept(String.format(Locale.ROOT, "%4d  %s", results.size(), result));
-                            }));
+        Consumer<FaultResult> listener = result -> {
+            results.add(result);
+            output.accept(String.format(Locale.ROOT, "%4d  %s", results.size(), result));
+        };
+        try (FaultCluster cluster = new FaultCluster()) {
+            ClusterFile clusterFile =
+                    cluster.startCluster(options, scenario, getRetention(), outputDirectory.resolve("injection"));
+            try (GridClient client = createClient(clusterFile)) {
+                new ClusterMonitor(client, () -> {}).awaitHealthy();
+                BiFunction<Recorder, List<String>, FaultSchedule> schedules =
+                        (recorder, feederIds) -> new FaultSchedule(
+                                cluster,
+                                new ClusterObserver(client, recorder, findings, feederIds),
+                                workloadOptions.seed());
+                recordRun(
+                        clusterFile,
+                        client,
+                        scenario,
+                        recorder -> schedules
+                                .apply(recorder, scenario.listFeederIds())
+                                .injectFaults(kinds, faultCount, listener),
+                        recorder -> {
+                            if (kinds.contains(Fault.LOSSY_RECOVERY)) {
+                                schedules.apply(recorder, List.of()).injectLossyRecoveries(listener);
+                            }
+                        });
+            }
             cluster.checkNoDivergence(findings);
         }
         FaultTable.formatLines(results).forEach(output);
@@ -123,7 +140,12 @@ public final class FaultCheck {
             CheckScenario scenario = new CheckScenario(
                     Futures.await(client.getQueries().getClock()).readingMillis());
             new ScenarioLoader(scenario).loadInto(client, monitor);
-            recordRun(client, scenario, recorder -> reportAvailability(recorder, scenario.listFeederIds(), duration));
+            recordRun(
+                    cluster,
+                    client,
+                    scenario,
+                    recorder -> reportAvailability(recorder, scenario.listFeederIds(), duration),
+                    recorder -> {});
         }
         return findings;
     }
@@ -149,7 +171,12 @@ public final class FaultCheck {
         }
     }
 
-    private void recordRun(GridClient client, CheckScenario scenario, Disturbance disturbance)
+    private void recordRun(
+            ClusterFile cluster,
+            GridClient client,
+            CheckScenario scenario,
+            Disturbance disturbance,
+            Disturbance finalDisturbance)
             throws IOException, InterruptedException {
         HistoryChecker checker = new HistoryChecker(
                 findings,
@@ -158,18 +185,24 @@ public final class FaultCheck {
                 getRetention());
         try (Recorder recorder = new Recorder(outputDirectory)) {
             recorder.addListener(checker);
-            try (Workload workload = new Workload(client, recorder, scenario, workloadOptions)) {
+            try (Workload workload = new Workload(cluster, client, recorder, scenario, workloadOptions)) {
                 runUntilViolation(workload, () -> {
                     disturbance.run(recorder);
                     SettlementWriter.write(outputDirectory, workload.finishRun());
                     return true;
                 });
             }
+            if (findings.isClean()) {
+                finalDisturbance.run(recorder);
+            }
+        } catch (ExecutionException | ClusterException | ClientException e) {
+            findings.addViolation(Promise.RECOVERY, "the run did not complete: " + Throwables.getRootCause(e));
         }
         checker.formatCoverage().forEach(output);
     }
 
-    private void runUntilViolation(Workload workload, Callable<?> task) throws InterruptedException {
+    private void runUntilViolation(Workload workload, Callable<?> task)
+            throws InterruptedException, ExecutionException {
         ExecutorService thread = Executors.newSingleThreadExecutor();
         try {
             Future<?> result = thread.submit(task);
@@ -180,8 +213,6 @@ public final class FaultCheck {
             if (result.isDone()) {
                 result.get();
             }
-        } catch (ExecutionException e) {
-            findings.addViolation(Promise.RECOVERY, "the run did not complete: " + Throwables.getRootCause(e));
         } finally {
             thread.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(thread);

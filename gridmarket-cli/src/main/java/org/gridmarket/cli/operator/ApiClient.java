@@ -1,7 +1,6 @@
 package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -12,17 +11,12 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
@@ -39,12 +33,9 @@ final class ApiClient {
     private final String token;
 
     ApiClient(ClusterFile cluster, String token) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        if (cluster.caCertificate() != null) {
-            builder.sslContext(createSslContext(cluster.caCertificate()));
-        }
-        this.httpClient = builder.build();
+        this.httpClient = cluster.createHttpClientBuilder()
+                .connectTimeout(CONNECT_TIMEOUT)
+                .build();
         this.nodeUrls = cluster.nodes().stream().map(ClusterFile.Node::httpUrl).toList();
         this.token = token;
     }
@@ -123,25 +114,5 @@ final class ApiClient {
 
     private static String encodeComponent(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
-    }
-
-    private static SSLContext createSslContext(String caCertificatePem) {
-        try {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            trustStore.setCertificateEntry(
-                    "ca",
-                    CertificateFactory.getInstance("X.509")
-                            .generateCertificate(
-                                    new ByteArrayInputStream(caCertificatePem.getBytes(StandardCharsets.UTF_8))));
-            TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            factory.init(trustStore);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, factory.getTrustManagers(), null);
-            return context;
-        } catch (GeneralSecurityException | IOException exception) {
-            throw new InvalidInputException(
-                    ClusterFile.FILE_NAME + ": caCertificate is invalid: " + exception.getMessage(), exception);
-        }
     }
 }

@@ -1,5 +1,7 @@
 package org.gridmarket.faultcheck.history;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -14,10 +16,18 @@ public final class HistoryChecker implements Consumer<Observation> {
     private final LimitCheck limitCheck;
     private final List<Consumer<Observation>> checks;
     private final Map<EventType, Long> eventCounts = new EnumMap<>(EventType.class);
+    private final Table<Setting.Kind, Observation.Outcome, Long> changeCounts = TreeBasedTable.create();
+    private final long startMillis;
+    private long latestMillis;
     private long moveCount;
+    private long addedFeederCount;
 
     public HistoryChecker(Findings findings, Network network, MarketClock initialClock, Duration retention) {
-        limitCheck = new LimitCheck(findings, network);
+        startMillis = initialClock.readingMillis();
+        latestMillis = startMillis;
+        ChangeCheck changeCheck = new ChangeCheck(findings);
+        Capacities capacities = new Capacities(network, changeCheck);
+        limitCheck = new LimitCheck(findings, capacities);
         checks = List.of(
                 new CommandCheck(findings),
                 new EventCheck(findings),
@@ -25,6 +35,8 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new QuoteCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),
+                changeCheck,
+                capacities,
                 limitCheck);
     }
 
@@ -32,6 +44,14 @@ public final class HistoryChecker implements Consumer<Observation> {
     public void accept(Observation observation) {
         if (observation instanceof Observation.EventDelivered delivered) {
             eventCounts.merge(delivered.event().getType(), 1L, Long::sum);
+            latestMillis = Math.max(latestMillis, delivered.event().getTimeMillis());
+        } else if (observation instanceof Observation.ChangeEnded end) {
+            end.call().values().keySet().stream()
+                    .map(Setting::kind)
+                    .distinct()
+                    .forEach(kind -> changeCounts.row(kind).merge(end.outcome(), 1L, Long::sum));
+        } else if (observation instanceof Observation.FeederRequested) {
+            addedFeederCount++;
         } else if (observation instanceof Observation.MoveEnded move
                 && move.error().isEmpty()) {
             moveCount++;
@@ -43,7 +63,9 @@ public final class HistoryChecker implements Consumer<Observation> {
     public List<String> formatCoverage() {
         return List.of(
                 "Events: " + eventCounts,
-                "Market moves: " + moveCount,
-                "Peak import in thousandths of the limit: " + limitCheck.getPeakLoadingPermille());
+                "Operator calls: " + changeCounts,
+                "Market moves: " + moveCount + ", added feeders: " + addedFeederCount + ", hours of market time: "
+                        + Duration.ofMillis(latestMillis - startMillis).toHours(),
+                "Peak import in thousandths of the capacity: " + limitCheck.getPeakLoadingPermille());
     }
 }

@@ -1,22 +1,17 @@
 package org.gridmarket.faultcheck.history;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.Network;
-import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.DecodedEvent;
 
 /**
- * Sums the delivered schedule changes up a network without base load, and compares them with the limits.
+ * Sums the delivered schedule changes up the network, and compares them with the {@link Capacities}.
  *
  * <p>Shards deliver with different delays, so the sum of what has arrived is not a state that ever existed. But a
  * feeder's committed flow at the start of a sample is one of the values that it shows until the sample ends. The sum of
@@ -27,25 +22,18 @@ final class LimitCheck implements Consumer<Observation> {
     private record NodeSlot(String nodeId, long startMillis) {}
 
     private final Findings findings;
-    private final Network network;
-
-    /** While a change is pending, the looser of the old and new limits. */
-    private final Map<NodeSlot, FlowRange> changedLimits = new HashMap<>();
-
-    /** Reported effective, and binding from the next sample. */
-    private final Map<NodeSlot, FlowRange> effectiveLimits = new HashMap<>();
-
+    private final Capacities capacities;
     private final Map<NodeSlot, Long> feederWatts = new HashMap<>();
     private final Map<NodeSlot, FlowRange> sampledFeederRanges = new HashMap<>();
     private final Map<String, Map<Long, Long>> powerStepsByFeederId = new HashMap<>();
     private final Map<NodeKind, Long> peakLoadingPermille = new EnumMap<>(NodeKind.class);
 
-    LimitCheck(Findings findings, Network network) {
+    LimitCheck(Findings findings, Capacities capacities) {
         this.findings = findings;
-        this.network = network;
+        this.capacities = capacities;
     }
 
-    /** Returns the highest final import as a share of the limit, which shows whether the limits were binding. */
+    /** Returns the highest final import as a share of the capacity, which shows whether the limits were binding. */
     Map<NodeKind, Long> getPeakLoadingPermille() {
         return peakLoadingPermille;
     }
@@ -54,13 +42,7 @@ final class LimitCheck implements Consumer<Observation> {
     public void accept(Observation observation) {
         if (observation instanceof Observation.EventDelivered delivered) {
             addChanges(delivered.event());
-        } else if (observation instanceof Observation.LimitRequested request) {
-            loosenLimits(request.limit());
-        } else if (observation instanceof Observation.LimitEffective report) {
-            markEffective(report);
         } else if (observation instanceof Observation.FlowSampleStarted) {
-            changedLimits.putAll(effectiveLimits);
-            effectiveLimits.clear();
             feederWatts.forEach((slot, watts) -> sampledFeederRanges.put(slot, FlowRange.of(watts)));
         } else if (observation instanceof Observation.FlowSampleEnded) {
             checkSample();
@@ -84,34 +66,10 @@ final class LimitCheck implements Consumer<Observation> {
         }
     }
 
-    private void loosenLimits(Operation.SetLimit limit) {
-        for (long startMillis : Slots.listStarts(limit)) {
-            NodeSlot slot = new NodeSlot(limit.marketId(), startMillis);
-            effectiveLimits.remove(slot);
-            changedLimits.put(
-                    slot,
-                    getLimits(slot).extendTo(FlowRange.ofLimits(limit.importLimitWatts(), limit.exportLimitWatts())));
-        }
-    }
-
-    private void markEffective(Observation.LimitEffective report) {
-        Operation.SetLimit limit = report.limit();
-        FlowRange expected = FlowRange.ofLimits(limit.importLimitWatts(), limit.exportLimitWatts());
-        for (Observation.SlotLimits slot : report.futureSlots()) {
-            if (Slots.listStarts(limit).contains(slot.startMillis())) {
-                FlowRange actual = FlowRange.ofLimits(slot.importLimitWatts(), slot.exportLimitWatts());
-                findings.checkThat(
-                        Promise.LINEARIZABLE_READS,
-                        actual.equals(expected),
-                        () -> "the market reports " + actual + " after it acknowledged " + limit);
-                effectiveLimits.put(new NodeSlot(limit.marketId(), slot.startMillis()), expected);
-            }
-        }
-    }
-
     private void checkSample() {
         Map<NodeSlot, FlowRange> sums = new HashMap<>();
-        sampledFeederRanges.forEach((slot, range) -> listPath(slot.nodeId())
+        sampledFeederRanges.forEach((slot, range) -> capacities
+                .listPath(slot.nodeId())
                 .forEach(nodeId -> sums.merge(new NodeSlot(nodeId, slot.startMillis()), range, FlowRange::plus)));
         sums.forEach((slot, range) -> checkFlow(slot.nodeId(), slot.startMillis() + Slots.LENGTH_MILLIS - 1, range));
     }
@@ -120,7 +78,7 @@ final class LimitCheck implements Consumer<Observation> {
     private void checkFinalSchedule(long endMillis) {
         Map<String, NavigableMap<Long, Long>> stepsByNodeId = new HashMap<>();
         powerStepsByFeederId.forEach((feederId, steps) -> {
-            for (String nodeId : listPath(feederId)) {
+            for (String nodeId : capacities.listPath(feederId)) {
                 Map<Long, Long> sums = stepsByNodeId.computeIfAbsent(nodeId, id -> new TreeMap<>());
                 steps.forEach((instantMillis, watts) -> sums.merge(instantMillis, watts, Long::sum));
             }
@@ -131,30 +89,21 @@ final class LimitCheck implements Consumer<Observation> {
                 watts += step.getValue();
                 FlowRange limits = checkFlow(nodeId, step.getKey(), FlowRange.of(watts));
                 peakLoadingPermille.merge(
-                        network.getNode(nodeId).kind(), 1000 * watts / limits.maximumWatts(), Math::max);
+                        capacities.getNode(nodeId).kind(),
+                        1000 * watts / Math.max(1, limits.maximumWatts()),
+                        Math::max);
             }
         });
     }
 
     /** Returns the limits that applied. */
     private FlowRange checkFlow(String nodeId, long instantMillis, FlowRange flow) {
-        FlowRange limits = getLimits(new NodeSlot(nodeId, Slots.getStartMillis(instantMillis)));
+        FlowRange limits = capacities.getPermittedFlow(nodeId, Slots.getStartMillis(instantMillis));
         findings.checkThat(
                 Promise.LIMITS,
                 flow.overlaps(limits),
                 () -> "node '" + nodeId + "' at " + Instant.ofEpochMilli(instantMillis) + " has " + flow + ", outside "
                         + limits);
         return limits;
-    }
-
-    private FlowRange getLimits(NodeSlot slot) {
-        NetworkNode node = network.getNode(slot.nodeId());
-        return changedLimits.getOrDefault(slot, FlowRange.ofLimits(node.importLimitWatts(), node.exportLimitWatts()));
-    }
-
-    private List<String> listPath(String feederId) {
-        List<String> nodeIds = new ArrayList<>(network.getAncestorIds(feederId));
-        nodeIds.add(feederId);
-        return nodeIds;
     }
 }

@@ -1,10 +1,10 @@
 package org.gridmarket.faultcheck.history;
 
-import java.util.List;
+import java.util.Map;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
@@ -46,12 +46,36 @@ public sealed interface Observation {
 
     record QuoteReceived(Quote quote, long nanos) implements Observation {}
 
-    record LimitRequested(Operation.SetLimit limit) implements Observation {}
+    /** The margins and base-load forecasts that the grid starts with. */
+    record SettingsLoaded(Map<Setting, Long> values) implements Observation {}
 
-    record SlotLimits(long startMillis, long importLimitWatts, long exportLimitWatts) {}
+    record FeederRequested(NetworkNode node) implements Observation {}
 
-    /** The market has acknowledged {@code limit}, then reported no pending change and these limits. */
-    record LimitEffective(Operation.SetLimit limit, List<SlotLimits> futureSlots) implements Observation {}
+    /** What the end of an operator's call says about its change. */
+    enum Outcome {
+        ACKNOWLEDGED,
+        /** The change never executes. */
+        REFUSED,
+        /** The change may have executed, or may still execute. */
+        UNKNOWN
+    }
+
+    /** One attempt at an operator's change, through {@code nodeId}. Ids start at 1, and are not sent. */
+    record ChangeSent(long id, String nodeId, String path, Map<Setting, Long> values, long nanos)
+            implements Observation {}
+
+    /** The request of {@code call} has been written to an established connection. */
+    record ChangeTransmitted(ChangeSent call, long nanos) implements Observation {}
+
+    record ChangeEnded(ChangeSent call, Outcome outcome, String detail, long nanos) implements Observation {}
+
+    record SettingsRead(Map<Setting, Long> values, long startNanos, long endNanos) implements Observation {}
+
+    /**
+     * The market of {@code read} reported no pending change, in the slot from {@code currentSlotMillis}. No shard's clock
+     * had then passed {@code latestMillis}.
+     */
+    record ChangesEffective(SettingsRead read, long currentSlotMillis, long latestMillis) implements Observation {}
 
     /** Starts a check of the flows that are committed at this instant. */
     record FlowSampleStarted() implements Observation {}

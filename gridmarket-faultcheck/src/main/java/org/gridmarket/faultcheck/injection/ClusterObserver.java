@@ -20,8 +20,12 @@ import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMonitor;
 
-/** What a fault needs to know about the cluster, and where it reports. */
-public record ClusterObserver(GridClient client, Recorder recorder, Findings findings) {
+/**
+ * What a fault needs to know about the cluster, and where it reports.
+ *
+ * @param tradingFeederIds the feeders that receive commands throughout
+ */
+public record ClusterObserver(GridClient client, Recorder recorder, Findings findings, List<String> tradingFeederIds) {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration WARM_UP_SAMPLE = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -119,9 +123,15 @@ public record ClusterObserver(GridClient client, Recorder recorder, Findings fin
     }
 
     List<String> listFeederIds(Collection<String> nodeIds) {
+        return listMarketIds(NodeKind.FEEDER, nodeIds).stream()
+                .filter(tradingFeederIds::contains)
+                .toList();
+    }
+
+    List<String> listMarketIds(NodeKind kind, Collection<String> nodeIds) {
         RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         return table.markets().values().stream()
-                .filter(market -> market.kind() == NodeKind.FEEDER)
+                .filter(market -> market.kind() == kind)
                 .filter(market -> !Collections.disjoint(
                         Objects.requireNonNull(table.shards().get(market.shardId()))
                                 .replicaNodeIds(),

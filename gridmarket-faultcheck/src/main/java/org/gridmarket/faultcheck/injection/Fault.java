@@ -35,7 +35,11 @@ public enum Fault {
     OVERLAPPING(OverlappingFaults::injectFaults),
     REPLACE_ALL_IN_TURN(MaintenanceFaults::replaceAllInTurn),
     CRASH_DURING_DRAIN(MaintenanceFaults::crashDuringDrain),
-    BACKUP_WITHOUT_LEADER(MaintenanceFaults::backUpWithoutLeader);
+    BACKUP_WITHOUT_LEADER(MaintenanceFaults::backUpWithoutLeader),
+    PAUSE_CLUSTER(MaintenanceFaults::pauseAndResume),
+    RESUME_WITHOUT_LEADER(MaintenanceFaults::resumeWithoutLeader),
+    FORCED_RECOVERY(MaintenanceFaults::forceRecovery),
+    LOSSY_RECOVERY(LossyRecovery::loseAddedFeeder);
 
     @FunctionalInterface
     private interface Procedure {
@@ -51,12 +55,20 @@ public enum Fault {
 
     /** Returns whether the fault affects all cells. Other faults run in several cells at once. */
     boolean isClusterWide() {
-        return this == RESTART_ALL || this == CUT_PARENTS || needsSpare();
+        return this == RESTART_ALL
+                || this == PAUSE_CLUSTER
+                || this == RESUME_WITHOUT_LEADER
+                || needsTwoCells()
+                || needsSpare();
     }
 
     /** Returns whether no command may wait longer than the failover limit during this fault. */
     public boolean hasFailoverLimit() {
         return this == KILL_LEADER || this == SLOW_WRITES;
+    }
+
+    private boolean needsTwoCells() {
+        return this == CUT_PARENTS || this == LOSSY_RECOVERY;
     }
 
     private boolean needsSpare() {
@@ -71,7 +83,7 @@ public enum Fault {
         if (needsSpare()) {
             return nodeCount % CellLayout.CELL_SIZE > 0;
         }
-        return this != CUT_PARENTS || nodeCount >= 2 * CellLayout.CELL_SIZE;
+        return !needsTwoCells() || nodeCount >= 2 * CellLayout.CELL_SIZE;
     }
 
     void injectInto(Target target) throws IOException, InterruptedException {

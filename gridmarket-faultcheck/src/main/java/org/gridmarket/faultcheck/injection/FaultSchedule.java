@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.faultcheck.history.Availability;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.protocol.control.ShardAssignment;
@@ -43,13 +44,14 @@ public final class FaultSchedule {
         random = new Random(seed);
     }
 
-    /** Injects {@code faultCount} faults, in repeated random permutations of {@code kinds}. */
+    /** Injects {@code faultCount} faults, in repeated random permutations of {@code kinds}, but no lossy recovery. */
     public void injectFaults(List<Fault> kinds, int faultCount, Consumer<FaultResult> listener)
             throws InterruptedException, ExecutionException {
         // A replacement would change the cells, so only the fault that tests it turns it on.
         new ClusterMaintenance(observer.client()).setReplacementDelay(0);
         observer.awaitWarmUp(cluster.listNodeIds());
-        Deque<Fault> faults = drawFaults(kinds, faultCount);
+        Deque<Fault> faults = drawFaults(
+                kinds.stream().filter(kind -> kind != Fault.LOSSY_RECOVERY).toList(), faultCount);
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
             while (!faults.isEmpty()) {
@@ -64,7 +66,21 @@ public final class FaultSchedule {
         }
     }
 
+    /** Injects a lossy recovery into each cell that has a substation. The recorded workload must have ended. */
+    public void injectLossyRecoveries(Consumer<FaultResult> listener) throws IOException, InterruptedException {
+        for (List<Integer> shardIds : listShuffledCells()) {
+            Target target = selectTarget(Fault.LOSSY_RECOVERY, shardIds, random);
+            if (!observer.listMarketIds(NodeKind.SUBSTATION, target.nodeIds().subList(0, 1))
+                    .isEmpty()) {
+                listener.accept(runFault(Fault.LOSSY_RECOVERY, target));
+            }
+        }
+    }
+
     private Deque<Fault> drawFaults(List<Fault> kinds, int faultCount) {
+        if (kinds.isEmpty()) {
+            return new ArrayDeque<>();
+        }
         List<Fault> faults = new ArrayList<>();
         while (faults.size() < faultCount) {
             faults.addAll(kinds);
@@ -76,16 +92,7 @@ public final class FaultSchedule {
     /** Takes one cluster-wide fault, or deals the faults up to the next such one to the cells. */
     private List<Callable<Boolean>> planPhase(Deque<Fault> faults, Consumer<FaultResult> listener)
             throws InterruptedException {
-        List<List<Integer>> cells =
-                new ArrayList<>(observer.awaitHealthy(cluster.listNodeIds()).getShardsList().stream()
-                        .map(ShardStatus::getAssignment)
-                        .filter(shard -> shard.getId() != CellLayout.CONTROL_SHARD_ID)
-                        .collect(Collectors.groupingBy(
-                                shard -> Set.copyOf(shard.getReplicaNodeIdsList()),
-                                LinkedHashMap::new,
-                                Collectors.mapping(ShardAssignment::getId, Collectors.toList())))
-                        .values());
-        Collections.shuffle(cells, random);
+        List<List<Integer>> cells = listShuffledCells();
         List<Fault> phase = new ArrayList<>(List.of(faults.remove()));
         while (!phase.get(0).isClusterWide()
                 && !faults.isEmpty()
@@ -107,6 +114,21 @@ public final class FaultSchedule {
             });
         }
         return tasks;
+    }
+
+    /** Returns the shard ids of each cell. */
+    private List<List<Integer>> listShuffledCells() throws InterruptedException {
+        List<List<Integer>> cells =
+                new ArrayList<>(observer.awaitHealthy(cluster.listNodeIds()).getShardsList().stream()
+                        .map(ShardStatus::getAssignment)
+                        .filter(shard -> shard.getId() != CellLayout.CONTROL_SHARD_ID)
+                        .collect(Collectors.groupingBy(
+                                shard -> Set.copyOf(shard.getReplicaNodeIdsList()),
+                                LinkedHashMap::new,
+                                Collectors.mapping(ShardAssignment::getId, Collectors.toList())))
+                        .values());
+        Collections.shuffle(cells, random);
+        return cells;
     }
 
     private Target selectTarget(Fault fault, List<Integer> shardIds, Random faultRandom) throws InterruptedException {
@@ -142,7 +164,7 @@ public final class FaultSchedule {
                     fault,
                     target.nodeIds(),
                     Duration.ofNanos(System.nanoTime() - startNanos),
-                    availability.getMaxLatency(observer.listFeederIds(target.nodeIds())));
+                    availability.getMaxLatency(observer.listMarketIds(NodeKind.FEEDER, target.nodeIds())));
         } catch (ClusterException e) {
             throw new ClusterException(fault + " on " + target.nodeIds() + ": " + e.getMessage());
         } finally {

@@ -16,6 +16,7 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.server.launcher.ClusterException;
+import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ final class NodeProcess {
     /** Call it after a kill. Returns the number of bytes dropped. */
     long dropUnsyncedBytes(long seed) throws IOException {
         return disk.dropUnsyncedBytes(shim.readSyncedSizesByInode(), new Random(seed));
+    }
+
+    /** Does what {@code cluster force-recovery} does. Call it after a kill. */
+    void forceRecovery() throws IOException, InterruptedException {
+        new DataDirectory(bundle).forceRecovery();
     }
 
     /** Clears the shim's settings, and resumes or starts the node. */

@@ -1,6 +1,7 @@
 package org.gridmarket.faultcheck.workload;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -17,6 +18,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.faultcheck.history.Setting;
 import org.gridmarket.faultcheck.history.Slots;
 import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
@@ -24,10 +26,18 @@ import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
 import org.jspecify.annotations.Nullable;
 
-/** A grid of one supply point, 4 substations and 24 uneven feeders, whose limits the workload exceeds at every level. */
+/**
+ * A grid of one supply point, 4 substations and 24 uneven feeders, whose limits the workload exceeds at every level. Half of
+ * the feeders and one substation have forecasts of load or generation.
+ */
 public final class CheckScenario implements Scenario {
     static final String ROOT_ID = "gsp";
     static final int DEVICE_WATTS = 7000;
+
+    /** A second supply point with no load. Its allowance equals the published supply, so a client can read that. */
+    static final String IDLE_ROOT_ID = "idle-gsp";
+
+    static final long IDLE_ROOT_WATTS = 1_000_000;
 
     private static final List<Integer> FEEDER_COUNTS = List.of(12, 6, 4, 2);
     private static final int IMPORT_WATTS_PER_DEVICE = 700;
@@ -35,9 +45,18 @@ public final class CheckScenario implements Scenario {
     private static final int ROOT_LIMIT_PERCENT = 75;
     private static final int EXPORT_LIMIT_DIVISOR = 10;
     private static final int SUPPLIED_SLOT_COUNT = 24;
+    private static final int FORECAST_SLOT_COUNT = 200;
+    private static final int PEAK_LOAD_PERCENT = 24;
+    private static final int PEAK_GENERATION_PERCENT = 6;
+    private static final int MARGIN_PERCENT = 1;
 
     private final long startMillis;
     private final List<Device> devices = new ArrayList<>();
+    private final List<Device> idleDevices = new ArrayList<>();
+
+    /** A node's forecasts are between its peak and half of it. Generation is negative. */
+    private final Map<String, Long> peakBaseLoadsByNodeId = new HashMap<>();
+
     private final Network network;
 
     public CheckScenario(long startMillis) {
@@ -48,7 +67,9 @@ public final class CheckScenario implements Scenario {
             rootWatts += addSubstation("s" + index, FEEDER_COUNTS.get(index), nodes);
         }
         nodes.add(createNode(ROOT_ID, null, NodeKind.GSP, rootWatts * ROOT_LIMIT_PERCENT / 100));
+        nodes.add(createNode(IDLE_ROOT_ID, null, NodeKind.GSP, IDLE_ROOT_WATTS));
         network = new Network(nodes);
+        peakBaseLoadsByNodeId.put("s1", network.getNode("s1").importLimitWatts() / 20);
     }
 
     /** Returns the substation's import limit. */
@@ -59,7 +80,14 @@ public final class CheckScenario implements Scenario {
             int deviceCount = 40 << (index % 3);
             long limitWatts = (long) deviceCount * IMPORT_WATTS_PER_DEVICE * (2 + index % 2) / 2;
             nodes.add(createNode(feederId, substationId, NodeKind.FEEDER, limitWatts));
-            IntStream.range(0, deviceCount).forEach(deviceIndex -> addDevice(feederId, deviceIndex));
+            devices.addAll(createDevices(feederId, deviceCount));
+            if (index % 4 < 2) {
+                int peakPercent = index % 4 == 0 ? PEAK_LOAD_PERCENT : -PEAK_GENERATION_PERCENT;
+                peakBaseLoadsByNodeId.put(feederId, limitWatts * peakPercent / 100);
+            }
+            if (index == 0) {
+                idleDevices.add(createDevice(feederId, deviceCount));
+            }
             feederWatts += limitWatts;
         }
         long limitWatts = feederWatts * SUBSTATION_LIMIT_PERCENT / 100;
@@ -67,18 +95,24 @@ public final class CheckScenario implements Scenario {
         return limitWatts;
     }
 
-    private void addDevice(String feederId, int index) {
+    static List<Device> createDevices(String feederId, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> createDevice(feederId, index))
+                .toList();
+    }
+
+    private static Device createDevice(String feederId, int index) {
         boolean isBattery = index % 3 == 0;
-        devices.add(new Device(
+        return new Device(
                 feederId + "-d" + index,
                 feederId + "-h" + index / 2,
                 feederId,
                 isBattery ? DeviceKind.BATTERY : DeviceKind.EV,
                 DEVICE_WATTS,
-                isBattery ? DEVICE_WATTS : 0));
+                isBattery ? DEVICE_WATTS : 0);
     }
 
-    private static NetworkNode createNode(String id, @Nullable String parentId, NodeKind kind, long importLimitWatts) {
+    static NetworkNode createNode(String id, @Nullable String parentId, NodeKind kind, long importLimitWatts) {
         return new NetworkNode(id, parentId, kind, importLimitWatts, importLimitWatts / EXPORT_LIMIT_DIVISOR);
     }
 
@@ -97,6 +131,37 @@ public final class CheckScenario implements Scenario {
 
     List<Device> getDevices() {
         return devices;
+    }
+
+    /** Returns enrolled devices that send no commands, so that the operator can remove them. */
+    List<Device> getIdleDevices() {
+        return idleDevices;
+    }
+
+    /** Lists the nodes of {@code kind} that carry trades. */
+    List<NetworkNode> listNodes(NodeKind kind) {
+        return network.getNodes().stream()
+                .filter(node -> node.kind() == kind && !node.id().equals(IDLE_ROOT_ID))
+                .toList();
+    }
+
+    boolean hasForecasts(String nodeId) {
+        return peakBaseLoadsByNodeId.containsKey(nodeId);
+    }
+
+    long drawBaseLoad(String nodeId, Random random) {
+        return peakBaseLoadsByNodeId.getOrDefault(nodeId, 0L) * random.nextInt(5000, 10_000) / 10_000;
+    }
+
+    Map<Setting, Long> collectSettings() {
+        Map<Setting, Long> values = new HashMap<>();
+        for (NetworkNode node : network.getNodes()) {
+            values.put(new Setting(Setting.Kind.MARGIN, node.id()), getMarginWatts(node.id()));
+            for (BaseLoad load : getBaseLoad(node.id())) {
+                values.put(new Setting(Setting.Kind.BASE_LOAD, node.id(), load.startMillis()), load.watts());
+            }
+        }
+        return values;
     }
 
     public List<String> listFeederIds() {
@@ -120,17 +185,26 @@ public final class CheckScenario implements Scenario {
 
     @Override
     public long getMarginWatts(String nodeId) {
-        return 0;
+        return nodeId.equals(IDLE_ROOT_ID) ? 0 : network.getNode(nodeId).importLimitWatts() * MARGIN_PERCENT / 100;
     }
 
+    /** Forecasts alternate between the node's peak and half of it. */
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
-        return List.of();
+        Long peakWatts = peakBaseLoadsByNodeId.get(nodeId);
+        if (peakWatts == null) {
+            return List.of();
+        }
+        return IntStream.range(0, FORECAST_SLOT_COUNT)
+                .mapToObj(index -> new BaseLoad(
+                        Slots.getStartMillis(startMillis) + index * Slots.LENGTH_MILLIS, peakWatts / (1 + index % 2)))
+                .toList();
     }
 
     @Override
     public void forEachDevice(Consumer<Device> action) {
         devices.forEach(action);
+        idleDevices.forEach(action);
     }
 
     @Override

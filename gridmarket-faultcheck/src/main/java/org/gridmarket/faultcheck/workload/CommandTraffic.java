@@ -1,11 +1,11 @@
 package org.gridmarket.faultcheck.workload;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gridmarket.client.CommandRequest;
@@ -26,7 +26,7 @@ final class CommandTraffic {
     private final GridClient client;
     private final Recorder recorder;
     private final Random random;
-    private final List<DeviceScript> scripts = new ArrayList<>();
+    private final List<DeviceScript> scripts = new CopyOnWriteArrayList<>();
     private final Map<String, List<Long>> quoteVersionsByFeederId = new ConcurrentHashMap<>();
     private final long intervalNanos;
     private long nextSendNanos = System.nanoTime();
@@ -35,9 +35,13 @@ final class CommandTraffic {
         this.client = client;
         this.recorder = recorder;
         this.random = random;
-        devices.forEach(device -> scripts.add(new DeviceScript(device)));
+        devices.forEach(this::addDevice);
         Collections.shuffle(scripts, random);
         intervalNanos = TimeUnit.SECONDS.toNanos(1) / commandsPerSecond;
+    }
+
+    void addDevice(Device device) {
+        scripts.add(new DeviceScript(device));
     }
 
     void handleQuote(Quote quote) {

@@ -3,78 +3,104 @@ package org.gridmarket.faultcheck.workload;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
-import org.gridmarket.client.GridClient;
-import org.gridmarket.client.ShardState;
-import org.gridmarket.core.market.Operation;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
-import org.gridmarket.core.view.MarketDetail;
-import org.gridmarket.faultcheck.history.Observation;
-import org.gridmarket.faultcheck.history.Recorder;
 import org.gridmarket.faultcheck.history.Slots;
 
-/** Publishes supply and changes limits, one operation at a time. */
-final class OperatorTraffic {
-    /** A change that is still pending after this many reads keeps the looser limits in the check. */
+/** One operator. Each method changes one setting three times, so that a late or repeated call reverses another. */
+record OperatorTraffic(
+        ChangeSender sender, SettingReader reader, CheckScenario scenario, LongSupplier marketClock, Random random) {
+    /** No device of the workload reaches the lowest value that it gets. */
+    static final String PARAMETER_KEY = Parameter.MAX_ORDERS_PER_DEVICE.getKey();
+
+    static final String TOKEN_NAME = "changing";
+
+    /** A change that is still pending after this many reads keeps the looser values in the check. */
     private static final int MAX_READ_COUNT = 30;
 
     private static final long READ_INTERVAL_MILLIS = 200;
 
-    private final GridClient client;
-    private final Recorder recorder;
-    private final CheckScenario scenario;
-    private final Random random;
-
-    OperatorTraffic(GridClient client, Recorder recorder, CheckScenario scenario, Random random) {
-        this.client = client;
-        this.recorder = recorder;
-        this.scenario = scenario;
-        this.random = random;
+    void changeLimits() throws InterruptedException, ExecutionException, TimeoutException {
+        NetworkNode node = drawNode();
+        long startMillis = drawSlot();
+        applyChanges(() -> Change.setLimits(
+                node.id(),
+                startMillis,
+                random.nextInt(1, 3),
+                node.importLimitWatts() * random.nextInt(4000, 13_000) / 10_000,
+                node.exportLimitWatts() * random.nextInt(4000, 13_000) / 10_000));
+        awaitEffective(node.id());
     }
 
-    void applyOperations(long marketMillis) throws InterruptedException, ExecutionException {
-        client.getOperations().apply(scenario.drawSupply(marketMillis, random)).get();
-        Operation.SetLimit limit = drawLimit(marketMillis);
-        recorder.addObservation(new Observation.LimitRequested(limit));
-        client.getOperations().apply(limit).get();
-        for (int readCount = 0; readCount < MAX_READ_COUNT; readCount++) {
-            MarketDetail market =
-                    client.getQueries().getMarket(limit.marketId()).get();
-            if (!market.overview().changeStatus().isPending()) {
-                long latestMillis = client.getQueries().listShards().get().values().stream()
-                        .mapToLong(ShardState::marketMillis)
-                        .max()
-                        .orElseThrow();
-                recorder.addObservation(new Observation.LimitEffective(limit, listFutureLimits(market, latestMillis)));
-                return;
-            }
+    void changeMargin() throws InterruptedException, ExecutionException, TimeoutException {
+        NetworkNode node = drawNode();
+        applyChanges(() -> Change.setMargin(node.id(), random.nextLong(node.exportLimitWatts() / 3)));
+        awaitEffective(node.id());
+    }
+
+    void changeBaseLoad() throws InterruptedException, ExecutionException, TimeoutException {
+        NetworkNode feeder = drawElement(scenario.listNodes(NodeKind.FEEDER).stream()
+                .filter(node -> scenario.hasForecasts(node.id()))
+                .toList());
+        long slotMillis = drawSlot();
+        applyChanges(() -> Change.setBaseLoad(feeder.id(), slotMillis, scenario.drawBaseLoad(feeder.id(), random)));
+        awaitEffective(feeder.id());
+    }
+
+    void changeSupply() throws InterruptedException, ExecutionException, TimeoutException {
+        long slotMillis = drawSlot();
+        applyChanges(() -> Change.publishSupply(
+                CheckScenario.IDLE_ROOT_ID, slotMillis, random.nextLong(1, CheckScenario.IDLE_ROOT_WATTS)));
+    }
+
+    void changeEnrolment() throws InterruptedException, ExecutionException, TimeoutException {
+        Device device = drawElement(scenario.getIdleDevices());
+        applyChanges(
+                () -> random.nextBoolean() ? Change.enrolDevices(List.of(device)) : Change.removeDevice(device.id()));
+    }
+
+    void changeParameter() throws InterruptedException, ExecutionException, TimeoutException {
+        applyChanges(() -> Change.setParameter(PARAMETER_KEY, random.nextLong(64, 1024)));
+    }
+
+    void changeToken() throws InterruptedException, ExecutionException, TimeoutException {
+        applyChanges(() -> random.nextBoolean()
+                ? Change.createToken(TOKEN_NAME, random.nextLong(1, Long.MAX_VALUE))
+                : Change.revokeToken(TOKEN_NAME));
+    }
+
+    /** The first two changes are concurrent, and the third follows the answer to the second. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The sender records the outcome of every attempt.
+    private void applyChanges(Supplier<Change> changes)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        sender.startAttempt(changes.get(), random);
+        sender.applyChange(changes.get(), random);
+        sender.applyChange(changes.get(), random);
+    }
+
+    private void awaitEffective(String marketId) throws InterruptedException, ExecutionException {
+        for (int readCount = 0; readCount < MAX_READ_COUNT && !reader.readMarket(marketId); readCount++) {
             Thread.sleep(READ_INTERVAL_MILLIS);
         }
     }
 
-    private static List<Observation.SlotLimits> listFutureLimits(MarketDetail market, long marketMillis) {
-        return market.slots().stream()
-                .filter(slot -> slot.startMillis() > marketMillis)
-                .map(slot -> new Observation.SlotLimits(
-                        slot.startMillis(),
-                        slot.importFlow().limitWatts(),
-                        slot.exportFlow().limitWatts()))
-                .toList();
+    /** Draws a level of the tree first, so that parents change as often as feeders. */
+    private NetworkNode drawNode() {
+        return drawElement(scenario.listNodes(drawElement(List.of(NodeKind.values()))));
     }
 
-    /** Draws a level of the tree first, so that parents change as often as feeders. */
-    private Operation.SetLimit drawLimit(long marketMillis) {
-        NodeKind kind = NodeKind.values()[random.nextInt(NodeKind.values().length)];
-        List<NetworkNode> nodes = scenario.getNetwork().getNodes().stream()
-                .filter(node -> node.kind() == kind)
-                .toList();
-        NetworkNode node = nodes.get(random.nextInt(nodes.size()));
-        long startMillis = Slots.getStartMillis(marketMillis) + random.nextInt(4) * Slots.LENGTH_MILLIS;
-        return new Operation.SetLimit(
-                node.id(),
-                startMillis,
-                startMillis + random.nextInt(1, 3) * Slots.LENGTH_MILLIS,
-                node.importLimitWatts() * random.nextInt(40, 130) / 100,
-                node.exportLimitWatts() * random.nextInt(40, 130) / 100);
+    /** Most orders are in the next four slots, and the herd is further ahead. */
+    private long drawSlot() {
+        int slotIndex = random.nextInt(random.nextInt(4) == 0 ? SettingReader.SLOT_COUNT - 1 : 4);
+        return Slots.getStartMillis(marketClock.getAsLong()) + slotIndex * Slots.LENGTH_MILLIS;
+    }
+
+    private <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
     }
 }

@@ -8,12 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.Futures;
@@ -23,40 +26,44 @@ import org.gridmarket.client.QuoteSubscription;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.client.ShardState;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.faultcheck.history.Observation;
 import org.gridmarket.faultcheck.history.Recorder;
 import org.gridmarket.faultcheck.history.Slots;
 
-/** The clients of a run: devices, an operator and readers, each on its own thread. It records all that they observe. */
+/** The clients of a run: devices, operators and readers, each on its own thread. It records all that they observe. */
 public final class Workload implements AutoCloseable {
 
     private static final long DELIVERY_TIMEOUT_MINUTES = 5;
 
-    @FunctionalInterface
-    private interface Step {
-        void run() throws InterruptedException, ExecutionException, TimeoutException;
-    }
-
     private final GridClient client;
     private final Recorder recorder;
     private final PageTraffic pages;
+    private final SettingReader settings;
     private final List<Device> allDevices;
     private final boolean expiresEvents;
     private final EventSubscription events;
     private final QuoteSubscription quotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> loops = new ArrayList<>();
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile MarketClock clock;
-    private volatile boolean isStopping;
 
     /** Starts the traffic on a cluster in which {@code scenario} is loaded and no device has sent a command. */
-    public Workload(GridClient client, Recorder recorder, CheckScenario scenario, WorkloadOptions options) {
+    public Workload(
+            ClusterFile cluster,
+            GridClient client,
+            Recorder recorder,
+            CheckScenario scenario,
+            WorkloadOptions options) {
         this.client = client;
         this.recorder = recorder;
         pages = new PageTraffic(client, recorder);
-        allDevices = scenario.getDevices();
+        settings = new SettingReader(client, recorder);
+        allDevices = new ArrayList<>(scenario.getDevices());
         expiresEvents = options.retention() != null;
+        recorder.addObservation(new Observation.SettingsLoaded(scenario.collectSettings()));
         Random seeds = new Random(options.seed());
         clock = Futures.await(client.getQueries().getClock());
         events = client.subscribeEvents(
@@ -65,10 +72,14 @@ public final class Workload implements AutoCloseable {
         CommandTraffic commands = new CommandTraffic(
                 client, recorder, scenario.getDevices(), options.commandsPerSecond(), new Random(seeds.nextLong()));
         quotes = client.subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
-        OperatorTraffic operator = new OperatorTraffic(client, recorder, scenario, new Random(seeds.nextLong()));
+        Random supplyRandom = new Random(seeds.nextLong());
 
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
-        startLoop(Duration.ofSeconds(2), () -> operator.applyOperations(clock.getMarketMillis()));
+        startLoop(
+                Duration.ofSeconds(2),
+                () -> client.getOperations()
+                        .apply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom))
+                        .get());
         startLoop(
                 Duration.ofSeconds(1),
                 () -> clock = client.getQueries().getClock().get());
@@ -86,14 +97,49 @@ public final class Workload implements AutoCloseable {
                     Duration.ofMillis(300),
                     new MoveTraffic(client, recorder, new Random(seeds.nextLong()))::moveMarket);
         }
+        startOperators(new ChangeSender(cluster, recorder), scenario, commands, seeds);
+        startSettingReaders(scenario);
+    }
+
+    private void startOperators(ChangeSender sender, CheckScenario scenario, CommandTraffic commands, Random seeds) {
+        Supplier<OperatorTraffic> operators = () -> new OperatorTraffic(
+                sender, settings, scenario, () -> clock.getMarketMillis(), new Random(seeds.nextLong()));
+        List<Step> steps = List.of(
+                operators.get()::changeLimits,
+                operators.get()::changeLimits,
+                operators.get()::changeMargin,
+                operators.get()::changeBaseLoad,
+                operators.get()::changeSupply,
+                operators.get()::changeEnrolment,
+                operators.get()::changeParameter,
+                operators.get()::changeToken);
+        steps.forEach(step -> startLoop(Duration.ofSeconds(2), step));
+        FeederTraffic feeders = new FeederTraffic(sender, recorder, scenario, new Random(seeds.nextLong()));
+        startLoop(
+                Duration.ofSeconds(20),
+                () -> feeders.addFeeder(device -> {
+                    allDevices.add(device);
+                    commands.addDevice(device);
+                }));
+    }
+
+    private void startSettingReaders(CheckScenario scenario) {
+        for (NetworkNode node : scenario.getNetwork().getNodes()) {
+            startLoop(Duration.ofSeconds(1), () -> settings.readMarketValues(node.id()));
+        }
+        for (Device device : scenario.getIdleDevices()) {
+            startLoop(Duration.ofMillis(500), () -> settings.readEnrolment(device.id()));
+        }
+        startLoop(
+                Duration.ofMillis(250),
+                () -> settings.readControlState(OperatorTraffic.PARAMETER_KEY, OperatorTraffic.TOKEN_NAME));
     }
 
     private void startLoop(Duration interval, Step step) {
         loops.add(threads.submit(() -> {
-            while (!isStopping) {
+            do {
                 step.run();
-                Thread.sleep(interval.toMillis());
-            }
+            } while (!stopSignal.await(interval.toMillis(), TimeUnit.MILLISECONDS));
             return true;
         }));
     }
@@ -116,7 +162,7 @@ public final class Workload implements AutoCloseable {
 
     /** Stops the traffic, waits for every result, reads the whole history again, and returns the closed slots' settlement. */
     public List<SettlementRow> finishRun() throws InterruptedException, ExecutionException, TimeoutException {
-        isStopping = true;
+        stopSignal.countDown();
         for (Future<?> loop : loops) {
             loop.get();
         }

@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.MarketClock;
-import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
@@ -20,6 +20,8 @@ import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.OrderProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Histories that are correct but look wrong, or the reverse. tools/plant_faults.py tests the checker on real bugs. */
 class HistoryCheckerTest {
@@ -72,19 +74,37 @@ class HistoryCheckerTest {
 
     @Test
     void appliesLowerLimitOnlyOnceItIsEffective() {
-        Operation.SetLimit limit =
-                new Operation.SetLimit("root", SLOT_MILLIS, SLOT_MILLIS + Slots.LENGTH_MILLIS, 500, 500);
+        Map<Setting, Long> limit = Map.of(new Setting(Setting.Kind.IMPORT_LIMIT, "root", SLOT_MILLIS), 500L);
+        Observation.ChangeSent call = new Observation.ChangeSent(1, "node-1", "", limit, 1);
         Observation report =
-                new Observation.LimitEffective(limit, List.of(new Observation.SlotLimits(SLOT_MILLIS, 500, 500)));
+                new Observation.ChangesEffective(new Observation.SettingsRead(limit, 3, 4), NOW_MILLIS, NOW_MILLIS);
 
         assertThat(checkHistory(
                         createDelivery("a", 1, 800),
-                        new Observation.LimitRequested(limit),
+                        call,
+                        new Observation.ChangeEnded(call, Observation.Outcome.ACKNOWLEDGED, "", 2),
                         SAMPLE_START,
                         report,
                         SAMPLE_END))
                 .isEmpty();
         assertThat(checkHistory(SAMPLE_START, SAMPLE_END)).containsExactly(Promise.LIMITS);
+    }
+
+    /** With a {@code forecastSlotIndex} of 0, the checked slot is a gap in the forecasts. */
+    @ParameterizedTest
+    @CsvSource({"1, 300, 600", "1, -300, -600", "0, 300, 600", "0, -300, -600"})
+    void subtractsMarginAndBaseLoadOfSibling(int forecastSlotIndex, long baseLoadWatts, long permittedWatts) {
+        long forecastMillis = NOW_MILLIS + forecastSlotIndex * Slots.LENGTH_MILLIS;
+        Observation settings = new Observation.SettingsLoaded(Map.of(
+                new Setting(Setting.Kind.MARGIN, "root"),
+                100L,
+                new Setting(Setting.Kind.BASE_LOAD, "b", forecastMillis),
+                baseLoadWatts));
+
+        assertThat(checkHistory(settings, createDelivery("a", 1, permittedWatts), SAMPLE_START, SAMPLE_END))
+                .isEmpty();
+        assertThat(checkHistory(createDelivery("a", 2, Long.signum(permittedWatts)), SAMPLE_START, SAMPLE_END))
+                .containsExactly(Promise.LIMITS);
     }
 
     @Test

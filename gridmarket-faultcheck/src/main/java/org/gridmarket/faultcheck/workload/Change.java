@@ -1,0 +1,122 @@
+package org.gridmarket.faultcheck.workload;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.faultcheck.history.Setting;
+import org.gridmarket.faultcheck.history.Setting.Kind;
+import org.gridmarket.faultcheck.history.Slots;
+
+/** An operator's HTTP call, with the values that it gives to the settings. An empty {@code body} is not sent. */
+record Change(String method, String path, Map<String, ?> body, Map<Setting, Long> values) {
+    static final long ENROLLED = 1;
+
+    static Change setLimits(String marketId, long startMillis, int slotCount, long importWatts, long exportWatts) {
+        long endMillis = startMillis + slotCount * Slots.LENGTH_MILLIS;
+        Map<Setting, Long> values = new HashMap<>();
+        for (long slotMillis = startMillis; slotMillis < endMillis; slotMillis += Slots.LENGTH_MILLIS) {
+            values.put(new Setting(Kind.IMPORT_LIMIT, marketId, slotMillis), importWatts);
+            values.put(new Setting(Kind.EXPORT_LIMIT, marketId, slotMillis), exportWatts);
+        }
+        Map<String, ?> body = Map.of(
+                "start", formatTime(startMillis),
+                "end", formatTime(endMillis),
+                "importLimitKw", toKilowatts(importWatts),
+                "exportLimitKw", toKilowatts(exportWatts));
+        return postToMarket(marketId, "limits", body, values);
+    }
+
+    static Change setMargin(String marketId, long watts) {
+        return postToMarket(
+                marketId,
+                "margin",
+                Map.of("marginKw", toKilowatts(watts)),
+                Map.of(new Setting(Kind.MARGIN, marketId), watts));
+    }
+
+    static Change setBaseLoad(String marketId, long slotMillis, long watts) {
+        return postToMarket(
+                marketId,
+                "base-load",
+                Map.of("baseLoad", List.of(Map.of("start", formatTime(slotMillis), "loadKw", toKilowatts(watts)))),
+                Map.of(new Setting(Kind.BASE_LOAD, marketId, slotMillis), watts));
+    }
+
+    static Change publishSupply(String rootId, long slotMillis, long watts) {
+        Map<String, ?> tranche = Map.of("pricePerMwh", 50, "quantityKw", toKilowatts(watts));
+        return postToMarket(
+                rootId,
+                "supply",
+                Map.of("slots", List.of(Map.of("start", formatTime(slotMillis), "tranches", List.of(tranche)))),
+                Map.of(new Setting(Kind.SUPPLY, rootId, slotMillis), watts));
+    }
+
+    /** All of {@code devices} must be on one feeder. */
+    static Change enrolDevices(List<Device> devices) {
+        Map<Setting, Long> values = new HashMap<>();
+        devices.forEach(device -> values.put(new Setting(Kind.ENROLMENT, device.id()), ENROLLED));
+        List<?> descriptions = devices.stream()
+                .map(device -> Map.of(
+                        "deviceId", device.id(),
+                        "homeId", device.homeId(),
+                        "kind", device.kind().name().toLowerCase(Locale.ROOT),
+                        "maxImportKw", toKilowatts(device.maxImportWatts()),
+                        "maxExportKw", toKilowatts(device.maxExportWatts())))
+                .toList();
+        return postToMarket(devices.get(0).feederId(), "devices", Map.of("devices", descriptions), values);
+    }
+
+    static Change removeDevice(String deviceId) {
+        return deleteResource("/v1/devices/", new Setting(Kind.ENROLMENT, deviceId));
+    }
+
+    static Change addFeeder(NetworkNode feeder) {
+        Map<String, ?> body = Map.of(
+                "marketId", feeder.id(),
+                "parentId", Objects.requireNonNull(feeder.parentId()),
+                "importLimitKw", toKilowatts(feeder.importLimitWatts()),
+                "exportLimitKw", toKilowatts(feeder.exportLimitWatts()));
+        return new Change("POST", "/v1/markets", body, Map.of());
+    }
+
+    static Change setParameter(String key, long value) {
+        return new Change(
+                "PATCH", "/v1/parameters", Map.of(key, value), Map.of(new Setting(Kind.PARAMETER, key), value));
+    }
+
+    /** The token's only device id prefix is {@code value}, which identifies the call that created it. */
+    static Change createToken(String name, long value) {
+        return new Change(
+                "POST",
+                "/v1/tokens",
+                Map.of("name", name, "role", "aggregator", "deviceIdPrefixes", List.of(Long.toString(value))),
+                Map.of(new Setting(Kind.TOKEN, name), value));
+    }
+
+    static Change revokeToken(String name) {
+        return deleteResource("/v1/tokens/", new Setting(Kind.TOKEN, name));
+    }
+
+    private static Change postToMarket(
+            String marketId, String resource, Map<String, ?> body, Map<Setting, Long> values) {
+        return new Change("POST", "/v1/markets/" + marketId + "/" + resource, body, values);
+    }
+
+    private static Change deleteResource(String collectionPath, Setting setting) {
+        return new Change("DELETE", collectionPath + setting.name(), Map.of(), Map.of(setting, Setting.ABSENT));
+    }
+
+    private static BigDecimal toKilowatts(long watts) {
+        return BigDecimal.valueOf(watts, 3);
+    }
+
+    private static String formatTime(long millis) {
+        return Instant.ofEpochMilli(millis).toString();
+    }
+}

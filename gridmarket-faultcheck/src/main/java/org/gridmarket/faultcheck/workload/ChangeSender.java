@@ -1,0 +1,115 @@
+package org.gridmarket.faultcheck.workload;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.faultcheck.history.Observation;
+import org.gridmarket.faultcheck.history.Observation.Outcome;
+import org.gridmarket.faultcheck.history.Recorder;
+
+/** Sends an operator's changes over HTTP, with no id, each attempt through a random node. Thread-safe. */
+final class ChangeSender {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(5);
+    private static final long RETRY_DELAY_MILLIS = 100;
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(
+            HttpURLConnection.HTTP_BAD_REQUEST, HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_CONFLICT);
+
+    private final ClusterFile cluster;
+    private final Recorder recorder;
+    private final HttpClient httpClient;
+    private final AtomicLong lastCallId = new AtomicLong();
+
+    ChangeSender(ClusterFile cluster, Recorder recorder) {
+        this.cluster = cluster;
+        this.recorder = recorder;
+        httpClient = cluster.createHttpClientBuilder().build();
+    }
+
+    /**
+     * Retries until a node acknowledges or refuses {@code change}. Half of the attempts that get no answer in 0.5 to 2 s are
+     * closed, and the others stay open beside the retry.
+     */
+    Outcome applyChange(Change change, Random random)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            Duration timeout = Duration.ofMillis(random.nextLong(500, 2000));
+            Outcome outcome = startAttempt(change, random.nextBoolean() ? timeout : CHANGE_TIMEOUT, random)
+                    .copy()
+                    .completeOnTimeout(Outcome.UNKNOWN, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .get();
+            if (outcome != Outcome.UNKNOWN) {
+                return outcome;
+            }
+            Thread.sleep(RETRY_DELAY_MILLIS);
+        }
+        throw new TimeoutException("no node answered " + change + " in " + CHANGE_TIMEOUT.toSeconds() + " s");
+    }
+
+    /** Starts one attempt, and does not wait for its answer. */
+    CompletableFuture<Outcome> startAttempt(Change change, Random random) {
+        return startAttempt(change, CHANGE_TIMEOUT, random);
+    }
+
+    private CompletableFuture<Outcome> startAttempt(Change change, Duration timeout, Random random) {
+        ClusterFile.Node node =
+                cluster.nodes().get(random.nextInt(cluster.nodes().size()));
+        Observation.ChangeSent call = new Observation.ChangeSent(
+                lastCallId.incrementAndGet(), node.id(), change.path(), change.values(), System.nanoTime());
+        recorder.addObservation(call);
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.httpUrl() + change.path()))
+                .method(change.method(), createBody(change, call))
+                .headers("Authorization", "Bearer " + cluster.operatorToken(), "Content-Type", "application/json")
+                .timeout(timeout)
+                .build();
+        return httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .handle((response, failure) -> {
+                    Outcome outcome = failure == null ? getOutcome(response.statusCode()) : Outcome.UNKNOWN;
+                    String detail = failure == null
+                            ? response.statusCode() + " " + response.body().strip()
+                            : failure.toString();
+                    // A successful response can hold a token's secret.
+                    recorder.addObservation(new Observation.ChangeEnded(
+                            call, outcome, outcome == Outcome.ACKNOWLEDGED ? "" : detail, System.nanoTime()));
+                    return outcome;
+                });
+    }
+
+    /** A connection or its TLS handshake can take long, so the call starts only when the client reads its body. */
+    private BodyPublisher createBody(Change change, Observation.ChangeSent call) {
+        if (change.body().isEmpty()) {
+            return BodyPublishers.noBody();
+        }
+        BodyPublisher json =
+                BodyPublishers.ofString(MAPPER.valueToTree(change.body()).toString());
+        return BodyPublishers.fromPublisher(
+                subscriber -> {
+                    json.subscribe(subscriber);
+                    recorder.addObservation(new Observation.ChangeTransmitted(call, System.nanoTime()));
+                },
+                json.contentLength());
+    }
+
+    private static Outcome getOutcome(int status) {
+        if (status == HttpURLConnection.HTTP_OK) {
+            return Outcome.ACKNOWLEDGED;
+        }
+        return REFUSAL_STATUSES.contains(status) ? Outcome.REFUSED : Outcome.UNKNOWN;
+    }
+}
