@@ -162,3 +162,22 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridmarket, instance: "a", certificate: "node", severity: warning}
             exp_annotations: {summary: "The node certificate of a expires within 30 days."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gridmarket_disk_size_bytes{job="gridmarket", instance="a"}', values: 100x40}
+      - {series: 'gridmarket_disk_free_bytes{job="gridmarket", instance="a"}', values: 50x9 5x30}
+      - {series: 'gridmarket_shard_disk_full{job="gridmarket", instance="a", shard="1"}', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: GridmarketDiskFilling, eval_time: 9m}
+      - {alertname: GridmarketDiskFull, eval_time: 9m}
+      - alertname: GridmarketDiskFilling
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, instance: "a", severity: warning}
+            exp_annotations: {summary: "Less than a quarter of the disk of a is free."}
+      - alertname: GridmarketDiskFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: critical}
+            exp_annotations: {summary: "Shard 1 refuses new orders for lack of disk space."}

@@ -84,3 +84,14 @@ groups:
         expr: gridmarket_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."}
+
+      - alert: GridmarketDiskFilling
+        expr: gridmarket_disk_free_bytes / gridmarket_disk_size_bytes < 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Less than a quarter of the disk of {{ $labels.instance }} is free."}
+
+      - alert: GridmarketDiskFull
+        expr: max by (job, shard) (gridmarket_shard_disk_full) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} refuses new orders for lack of disk space."}

@@ -21,6 +21,7 @@ import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -147,8 +148,12 @@ public final class ControlPlane implements AutoCloseable {
     }
 
     private NodeStatus describeNode() {
+        DiskSpace disk = shardHost.getDiskSpace();
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
                 .setPaused(isPaused())
+                .setDiskFreeBytes(disk.freeBytes())
+                .setDiskTotalBytes(disk.totalBytes())
+                .setDiskState(disk.getState())
                 .putAllParameterHashes(listLeaders().stream()
                         .collect(Collectors.toMap(
                                 leader -> leader.getReplica().getShardId(),

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class EventRetentionTest {
-    private static final String FIRST_SEGMENT_NAME = "0000000000000000000.v1.history";
+    private static final String FIRST_SEGMENT_PATTERN = ".*0{19}(.v1.history|-\\d+.v2.compressed)";
     private static final ReplicationOptions OPTIONS = ReplicationOptions.DEFAULTS
             .withArchiveRetention(Duration.ofMillis(1))
             .withSnapshotThresholds(100_000, 50_000);
@@ -59,7 +59,7 @@ class EventRetentionTest {
                 for (String nodeId : ShardCluster.NODE_IDS) {
                     assertThat(listFileNames(
                                     cluster.getDirectory(nodeId, FAR_SHARD).path()))
-                            .noneMatch(name -> name.endsWith(FIRST_SEGMENT_NAME));
+                            .noneMatch(name -> name.matches(FIRST_SEGMENT_PATTERN));
                 }
             });
             checkReaders(client);

@@ -55,6 +55,7 @@ public final class ShardCluster implements AutoCloseable {
     private final Map<String, Node> nodesById = new ConcurrentHashMap<>();
     private final List<Runnable> cleanups = new ArrayList<>();
 
+    private final Map<String, Integer> freePercentByNodeId = new ConcurrentHashMap<>();
     private int rulesVersion = MarketShard.RULES_VERSION;
 
     private record Node(NodeTransport transport, ReplicationHost replication, ShardHost host) {}
@@ -97,6 +98,7 @@ public final class ShardCluster implements AutoCloseable {
                 new TestRouting(),
                 new ClockDefinition(true, TestGrid.START_MILLIS, 1),
                 TimeSource.SYSTEM,
+                () -> new DiskSpace(freePercentByNodeId.getOrDefault(nodeId, 100), 100),
                 observers.apply(nodeId),
                 rulesVersion);
         TestGrid.SHARD_IDS.forEach(host::startReplica);
@@ -106,6 +108,10 @@ public final class ShardCluster implements AutoCloseable {
     /** Sets the rules version of the nodes that start from now on. */
     public void setRulesVersion(int rulesVersion) {
         this.rulesVersion = rulesVersion;
+    }
+
+    public void setFreeDiskPercent(String nodeId, int percent) {
+        freePercentByNodeId.put(nodeId, percent);
     }
 
     public void stopNode(String nodeId) {

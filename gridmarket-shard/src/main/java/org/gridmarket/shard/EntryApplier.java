@@ -159,6 +159,7 @@ public final class EntryApplier {
             tickCount++;
         }
         long commandStartNanos = System.nanoTime();
+        markets.setDiskFull(entry.getDiskFull());
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;

@@ -6,7 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
@@ -72,6 +77,10 @@ final class Sequencer {
             return 0;
         }
 
+        default DiskState getDiskState() {
+            return DiskState.DISK_OK;
+        }
+
         /** Appends the entry. The proposal is later either completed or failed. */
         void append(Proposal proposal);
     }
@@ -102,7 +111,22 @@ final class Sequencer {
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
         lastBatchNanos = time.getMonotonicNanos();
         Submission submission = new Submission(batch, commandCount, lastBatchNanos, outcome);
-        return recordOffer(!stopped && commands.offer(clientName, submission), commandCount);
+        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(clientName, submission), commandCount);
+    }
+
+    /** A refused order is a stored decision too, so the last of the disk is kept for cancels. */
+    private boolean hasDiskSpace(ScopedCommandBatch batch) {
+        if (environment.getDiskState() != DiskState.DISK_CRITICAL) {
+            return true;
+        }
+        try {
+            CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
+            return Stream.generate(reader::readNext)
+                    .limit(reader.getCount())
+                    .allMatch(command -> command.action() == Action.CANCEL);
+        } catch (InvalidInputException exception) {
+            return false;
+        }
     }
 
     /** Puts {@code hash} in the next entry. */
@@ -241,6 +265,7 @@ final class Sequencer {
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
                 .setRulesVersion(environment.getRulesVersion())
+                .setDiskFull(environment.getDiskState() != DiskState.DISK_OK)
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(nowNanos / TimeSource.NANOS_PER_MILLI)
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));

@@ -38,6 +38,10 @@ public record ShardDirectory(Path path) {
         return path.resolve("history");
     }
 
+    public Path getCompressionDirectory() {
+        return path.resolve("compressing");
+    }
+
     public Path getSkippedInputsFile() {
         return path.resolve("skipped-inputs");
     }

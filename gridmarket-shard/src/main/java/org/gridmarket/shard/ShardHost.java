@@ -1,9 +1,11 @@
 package org.gridmarket.shard;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -11,7 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.core.market.MarketShard;
+import java.util.function.Supplier;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -31,6 +33,8 @@ public final class ShardHost implements AutoCloseable {
     private static final long CLOCK_POLL_MILLIS = 1000;
     private static final long UNCONFIRMED_CLOCK_POLL_MILLIS = 100;
     private static final long HASH_REPORT_MILLIS = 1000;
+    private static final long DISK_POLL_MILLIS = 500;
+    private static final long COMPRESSION_POLL_MILLIS = 1000;
 
     /** Covers the difference between two leaders' clocks, so that a change never seems older than one that preceded it. */
     private static final long CHANGE_AGE_TOLERANCE_MILLIS = 100;
@@ -39,27 +43,13 @@ public final class ShardHost implements AutoCloseable {
     private final NodeTransport transport;
     private final ReplicationHost replication;
     private final NodeContext node;
+    private final DiskMonitor disks;
+    private final ScheduledExecutorService compressionScheduler = new ScheduledThreadPoolExecutor(
+            1, new DefaultThreadFactory("history-compression", true, Thread.MIN_PRIORITY));
     private final double clockSpeed;
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
 
-    public ShardHost(
-            Path shardsDirectory,
-            NodeTransport transport,
-            ReplicationHost replication,
-            ShardRouting routing,
-            ClockDefinition clockDefinition) {
-        this(
-                shardsDirectory,
-                transport,
-                replication,
-                routing,
-                clockDefinition,
-                TimeSource.SYSTEM,
-                ShardObserver.NONE,
-                MarketShard.RULES_VERSION);
-    }
-
-    /** Creates a host with replaceable machine clocks and rules version, and an observer of every replica's entries. */
+    /** Creates a host with replaceable machine clocks, disk space and rules version, and an observer of every replica's entries. */
     public ShardHost(
             Path shardsDirectory,
             NodeTransport transport,
@@ -67,11 +57,13 @@ public final class ShardHost implements AutoCloseable {
             ShardRouting routing,
             ClockDefinition clockDefinition,
             TimeSource time,
+            Supplier<DiskSpace> diskProbe,
             ShardObserver observer,
             int rulesVersion) {
         this.shardsDirectory = shardsDirectory;
         this.transport = transport;
         this.replication = replication;
+        this.disks = new DiskMonitor(transport.getNodeId(), diskProbe);
         this.clockSpeed = clockDefinition.speed();
         MarketClock clock = MarketClock.create(clockDefinition, time);
         ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
@@ -93,6 +85,11 @@ public final class ShardHost implements AutoCloseable {
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
         schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, node.cpu()::takeSample);
+        schedulePeriodically(DISK_POLL_MILLIS, this::updateDiskStates);
+        schedulePeriodically(
+                compressionScheduler,
+                COMPRESSION_POLL_MILLIS,
+                () -> listReplicas().forEach(ShardReplica::compressHistory));
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
     }
 
@@ -165,10 +162,26 @@ public final class ShardHost implements AutoCloseable {
     public synchronized void close() {
         replicasByShardId.keySet().forEach(this::stopReplica);
         node.scheduler().shutdownNow();
+        MoreExecutors.shutdownAndAwaitTermination(compressionScheduler, Duration.ofSeconds(5));
+    }
+
+    public DiskSpace getDiskSpace() {
+        return disks.getSpace();
+    }
+
+    private void updateDiskStates() {
+        disks.takeSample();
+        for (ShardReplica replica : listReplicas()) {
+            replica.setDiskState(disks.getQuorumState(node.routing().getReplicaNodeIds(replica.getShardId())));
+        }
+    }
+
+    private void schedulePeriodically(long periodMillis, Runnable task) {
+        schedulePeriodically(node.scheduler(), periodMillis, task);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
-    private void schedulePeriodically(long periodMillis, Runnable task) {
+    private static void schedulePeriodically(ScheduledExecutorService scheduler, long periodMillis, Runnable task) {
         Runnable guardedTask = () -> {
             try {
                 task.run();
@@ -176,13 +189,14 @@ public final class ShardHost implements AutoCloseable {
                 LOGGER.error("A periodic task of the shard host failed", exception);
             }
         };
-        node.scheduler().scheduleWithFixedDelay(guardedTask, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        scheduler.scheduleWithFixedDelay(guardedTask, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     }
 
     private void sendHashReport(ShardReplica replica) {
         PeerMessage report = PeerMessage.newBuilder()
                 .setShardId(replica.getShardId())
                 .setHashes(replica.createHashReport())
+                .setDiskState(getDiskSpace().getState())
                 .build();
         listPeerIds(replica).forEach(nodeId -> send(nodeId, report));
     }
@@ -227,6 +241,7 @@ public final class ShardHost implements AutoCloseable {
             return;
         }
         if (message.hasHashes()) {
+            disks.recordState(senderId, message.getDiskState());
             replica.compareHashes(senderId, message.getHashes());
         } else if (message.hasMessages()) {
             receiveMarketMessages(senderId, replica, message);

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
@@ -156,6 +157,11 @@ public final class ShardLeader {
         @Override
         public int getRulesVersion() {
             return node.rulesVersion();
+        }
+
+        @Override
+        public DiskState getDiskState() {
+            return replica.getDiskState();
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
@@ -22,6 +23,7 @@ import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
 import org.gridmarket.shard.history.History;
+import org.gridmarket.shard.history.InvalidRecordException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,11 @@ public final class ShardReplica {
     private static final long MAX_BACKGROUND_LAG_ENTRIES = 500;
 
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
+
+    /** Above this, compression waits for the end of a peak, but for no more than {@link #MAX_RAW_SEGMENT_COUNT} segments. */
+    private static final double MAX_COMPRESSION_CPU_UTILIZATION = 0.7;
+
+    private static final int MAX_RAW_SEGMENT_COUNT = 4;
 
     private final int shardId;
     private final ShardDirectory directory;
@@ -52,6 +59,7 @@ public final class ShardReplica {
     private volatile @Nullable ShardLeader leader;
     private volatile boolean diverged;
     private volatile boolean paused;
+    private volatile DiskState diskState = DiskState.DISK_OK;
 
     ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
         this.shardId = shardId;
@@ -92,6 +100,39 @@ public final class ShardReplica {
 
     public boolean isPaused() {
         return paused;
+    }
+
+    /** Returns the state of the fullest disk that a commit needs. */
+    public DiskState getDiskState() {
+        return diskState;
+    }
+
+    void setDiskState(DiskState newState) {
+        if (newState != diskState) {
+            LOGGER.warn("The disk state of shard {} changes from {} to {}", shardId, diskState, newState);
+        }
+        diskState = newState;
+    }
+
+    /** Compresses the oldest raw segment of the history, if there is one and the node has spare CPU. */
+    void compressHistory() {
+        ShardState currentState = state;
+        if (currentState == null || currentState.getHistory().isClosed()) {
+            return;
+        }
+        List<History.Segment> segments = currentState.getCompressor().listPendingSegments();
+        boolean isBusy = node.cpu().getUtilization() > MAX_COMPRESSION_CPU_UTILIZATION;
+        try {
+            if (segments.size() > (isBusy ? MAX_RAW_SEGMENT_COUNT : 0)) {
+                currentState.getCompressor().prepareSegment(segments.get(0), directory.getCompressionDirectory());
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot compress the history of shard {}: {}", shardId, exception.toString());
+            if (exception instanceof InvalidRecordException
+                    && !currentState.getHistory().isClosed()) {
+                getLog().reportCorruption(String.valueOf(exception.getMessage()));
+            }
+        }
     }
 
     public ShardLoad getLoad() {

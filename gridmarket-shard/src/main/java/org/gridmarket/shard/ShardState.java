@@ -14,6 +14,7 @@ import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.gridmarket.shard.history.DeviceHistory;
 import org.gridmarket.shard.history.History;
+import org.gridmarket.shard.history.SegmentCompressor;
 import org.gridmarket.shard.history.StatementReader;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class ShardState {
 
     private final History history;
     private final DeviceHistory deviceHistory;
+    private final SegmentCompressor compressor;
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
@@ -35,6 +37,7 @@ public final class ShardState {
         this.parameters = applier.getView().queries().getParameters();
         this.epochs = applier.getEpochs();
         this.history = history;
+        this.compressor = new SegmentCompressor(history);
         this.deviceHistory = new DeviceHistory(history, this::getEpochs);
     }
 
@@ -62,6 +65,10 @@ public final class ShardState {
     /** Returns a market time before which every expired event was emitted, here or on a move's source, or 0 if none has expired. */
     public long readExpiredBeforeMillis() throws IOException {
         return Math.max(history.readExpiredBeforeMillis(), handoff.getExpiredBeforeMillis());
+    }
+
+    SegmentCompressor getCompressor() {
+        return compressor;
     }
 
     public Arrivals getArrivals() {

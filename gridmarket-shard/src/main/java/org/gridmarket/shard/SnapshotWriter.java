@@ -62,7 +62,7 @@ final class SnapshotWriter implements SnapshotTask {
             }
         }
         try {
-            expireHistory(sink);
+            shrinkHistory(sink);
         } catch (InvalidRecordException exception) {
             if (!state.getHistory().isClosed()) {
                 corruptionHandler.accept(String.valueOf(exception.getMessage()));
@@ -73,14 +73,15 @@ final class SnapshotWriter implements SnapshotTask {
     }
 
     /** Events expire when their log entries leave the archive. */
-    private void expireHistory(SnapshotSink sink) throws IOException {
+    private void shrinkHistory(SnapshotSink sink) throws IOException {
+        // The snapshot's last segment stays raw, because a restart appends to it.
+        long closedPosition = header.getHistoryPosition() - 1;
+        state.getCompressor().installSegments(closedPosition);
         Path baseDirectory = sink.findBaseDirectory();
         if (baseDirectory != null) {
             long basePosition =
                     SnapshotFile.read(baseDirectory, (baseHeader, baseChunks) -> baseHeader.getHistoryPosition());
-            // The snapshot's last segment stays raw, because a restart appends to it.
-            state.getHistory()
-                    .expireEvents(Math.min(basePosition, header.getHistoryPosition() - 1), sink.getDirectory());
+            state.getHistory().expireEvents(Math.min(basePosition, closedPosition), sink.getDirectory());
         }
         state.getHistory().expireStatements(statementsFromMillis);
     }

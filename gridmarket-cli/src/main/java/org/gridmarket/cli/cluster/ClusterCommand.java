@@ -17,6 +17,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterDirectory;
 import org.gridmarket.server.launcher.ClusterException;
@@ -183,7 +184,8 @@ public final class ClusterCommand {
                     ClientOptions.of(cluster.readClusterFile()).withTimeout(TIMEOUT))) {
                 ClusterStatus status = Futures.await(ClusterMonitor.requestStatus(client));
                 StatusTable.printStatus(output, status);
-                return ClusterMonitor.listProblems(status).isEmpty();
+                return ClusterMonitor.listProblems(status).isEmpty()
+                        && status.getNodesList().stream().allMatch(node -> node.getDiskState() == DiskState.DISK_OK);
             }
         }
     }

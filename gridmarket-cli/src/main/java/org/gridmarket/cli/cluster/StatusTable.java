@@ -12,7 +12,7 @@ import org.gridmarket.protocol.control.ShardStatus;
 
 /** Prints a cluster's status as two tables. */
 final class StatusTable {
-    private static final String NODE_ROW = "%-10s %-24s %s%n";
+    private static final String NODE_ROW = "%-10s %-24s %-22s %s%n";
     private static final String SHARD_ROW = "%-10s %7s  %-10s %-28s %s%n";
 
     private StatusTable() {}
@@ -23,13 +23,14 @@ final class StatusTable {
                 status.getClusterId(),
                 status.getControlVersion(),
                 status.getLoad().getPhase().name().toLowerCase(Locale.ROOT));
-        output.printf(NODE_ROW, "NODE", "GRPC ADDRESS", "STATE");
+        output.printf(NODE_ROW, "NODE", "GRPC ADDRESS", "FREE DISK", "STATE");
         for (NodeStatus node : status.getNodesList()) {
             output.printf(
                     NODE_ROW,
                     node.getMember().getId(),
                     MemberAddresses.formatGrpcAddress(node.getMember()),
-                    describeNode(node, status.getControlVersion()));
+                    formatFreeSpace(node),
+                    describeNode(node, status.getControlVersion()) + describeDiskState(node));
         }
         for (MoveStatus move : status.getRunningMovesList()) {
             output.printf(
@@ -50,6 +51,25 @@ final class StatusTable {
                     String.join(",", assignment.getReplicaNodeIdsList()),
                     shard.getProblemsCount() == 0 ? "ok" : String.join("; ", shard.getProblemsList()));
         }
+    }
+
+    private static String formatFreeSpace(NodeStatus node) {
+        double gibibyte = 1 << 30;
+        return node.getDiskTotalBytes() == 0
+                ? "-"
+                : String.format(
+                        Locale.ROOT,
+                        "%.1f of %.1f GiB",
+                        node.getDiskFreeBytes() / gibibyte,
+                        node.getDiskTotalBytes() / gibibyte);
+    }
+
+    private static String describeDiskState(NodeStatus node) {
+        return switch (node.getDiskState()) {
+            case DISK_LOW -> "; disk nearly full: a shard that needs it refuses new orders";
+            case DISK_CRITICAL -> "; disk full: a shard that needs it admits only cancels";
+            default -> "";
+        };
     }
 
     private static String describeNode(NodeStatus node, long controlVersion) {

@@ -76,6 +76,9 @@ final class CommandHandler {
         if (book.devices.isRemoved(device)) {
             return RefusalReason.DEVICE_REMOVED;
         }
+        if (command.action() == Action.PLACE && book.horizon.getRules().isDiskFull()) {
+            return RefusalReason.DISK_FULL;
+        }
         if (command.quoteVersion() != Command.NO_QUOTE
                 && !book.horizon.getClock().isQuoteValid(command.quoteVersion())) {
             return RefusalReason.QUOTE_EXPIRED;

@@ -8,6 +8,7 @@ import org.gridmarket.core.state.Codec;
 /** The parameters that are in force on a shard. All of its markets share this holder. */
 public final class Rules {
     private MarketParameters parameters = MarketParameters.DEFAULTS;
+    private boolean diskFull;
 
     public int get(Parameter parameter) {
         return parameters.get(parameter);
@@ -19,6 +20,14 @@ public final class Rules {
 
     public void setParameters(MarketParameters parameters) {
         this.parameters = parameters;
+    }
+
+    public boolean isDiskFull() {
+        return diskFull;
+    }
+
+    public void setDiskFull(boolean diskFull) {
+        this.diskFull = diskFull;
     }
 
     /** Transfers the values by key, so that a release can add or reorder parameters. */

@@ -117,6 +117,11 @@ public final class MarketShard {
         prefetcher.prefetchWindow();
     }
 
+    /** Sets whether the commands that follow may place no order. Like the clocks it is an input, but no snapshot stores it. */
+    public void setDiskFull(boolean diskFull) {
+        context.rules.setDiskFull(diskFull);
+    }
+
     public CommandOutcome execute(Command command) {
         int location = deviceIndex.find(command.deviceId());
         if (location == DeviceIndex.ABSENT) {

@@ -15,5 +15,7 @@ public enum RefusalReason {
     /** The device's rating in the order's direction is zero. */
     DIRECTION_UNSUPPORTED,
     TOO_MANY_ORDERS,
-    DEVICE_REMOVED
+    DEVICE_REMOVED,
+    /** The disks of the market's replicas are nearly full, so it takes no new order. */
+    DISK_FULL
 }

@@ -517,6 +517,7 @@ components:
         - direction_unsupported
         - too_many_orders
         - device_removed
+        - disk_full
     NodeKind: {type: string, enum: [gsp, substation, feeder]}
     DeviceKind: {type: string, enum: [ev, heat_pump, battery, hot_water]}
     Error:

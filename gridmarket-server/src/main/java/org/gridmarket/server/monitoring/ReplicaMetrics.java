@@ -3,8 +3,10 @@ package org.gridmarket.server.monitoring;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import org.gridmarket.control.ControlPlane;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicaStatus.State;
+import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLoad;
 import org.gridmarket.shard.ShardReplica;
@@ -22,11 +24,18 @@ public record ReplicaMetrics(ControlPlane control, ShardHost host) implements Me
                         "cluster.shards",
                         "Shards of the cluster",
                         control.getView().getState().getShardsCount());
+        DiskSpace disk = host.getDiskSpace();
+        Samples.of(registry).addGauge("disk.free.bytes", "Free space under the data directory", disk.freeBytes());
+        Samples.of(registry).addGauge("disk.size.bytes", "Size of that file system", disk.totalBytes());
         control.getLocalLogs()
                 .forEach((shardId, log) -> addStatus(Samples.ofShard(registry, shardId), log.getStatus()));
         for (ShardReplica replica : host.listReplicas()) {
             Samples samples = Samples.ofShard(registry, replica.getShardId());
             samples.addFlag("paused", "1 if an operator has paused the replica", replica.isPaused());
+            samples.addFlag(
+                    "disk.full",
+                    "1 if new orders are refused for lack of disk space",
+                    replica.getDiskState() != DiskState.DISK_OK);
             addLoad(samples, replica.getLoad());
         }
     }

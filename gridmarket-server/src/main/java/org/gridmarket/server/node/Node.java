@@ -59,6 +59,7 @@ import org.gridmarket.server.monitoring.MarketMetrics;
 import org.gridmarket.server.monitoring.NodeMetrics;
 import org.gridmarket.server.monitoring.ReplicaMetrics;
 import org.gridmarket.server.security.NodeTls;
+import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.clock.TimeSource;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,7 @@ public final class Node {
                 routing,
                 cache.getView().getClock(),
                 TimeSource.SYSTEM,
+                () -> DiskSpace.measure(bundle.getDataDirectory()),
                 curtailments,
                 MarketShard.RULES_VERSION));
         curtailments.startCounting(shards, routing);

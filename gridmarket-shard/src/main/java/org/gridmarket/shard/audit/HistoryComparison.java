@@ -11,6 +11,7 @@ import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.InvalidRecordException;
 import org.gridmarket.shard.history.RecordBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,14 @@ final class HistoryComparison implements Closeable {
         if (reader == null || length <= 0 || startPosition < retainedPosition) {
             return;
         }
-        ByteBuffer stored = reader.readBytes(startPosition, (int) length).slice();
+        ByteBuffer stored;
+        try {
+            stored = reader.readBytes(startPosition, (int) length);
+        } catch (InvalidRecordException exception) {
+            violations.add(Check.HISTORY, String.valueOf(exception.getMessage()));
+            close();
+            return;
+        }
         ByteBuffer expected = records.getBytes().limit((int) length).slice();
         if (!stored.equals(expected) && !hasOnlyLostWrites(stored, expected, startPosition)) {
             violations.add(

@@ -191,11 +191,11 @@ public final class EventColumns {
             index = 3;
         }
         if (count >= index + 3) {
-            energy = transferSigned(Column.ENERGY, Column.ENERGY_LOW, values[index]);
+            energy = transferLargeValue(Column.ENERGY, Column.ENERGY_LOW, values[index]);
             maxPower = block.transferUnsigned(Column.MAX_POWER, values[index + 1]);
             values[index] = energy;
             values[index + 1] = maxPower;
-            values[index + 2] = transferSigned(Column.DEADLINE, Column.DEADLINE_LOW, values[index + 2]);
+            values[index + 2] = transferLargeValue(Column.DEADLINE, Column.DEADLINE_LOW, values[index + 2]);
             index += 3;
         }
         transferValues(Column.OPTIONAL_TERM, values, index, count);
@@ -212,8 +212,8 @@ public final class EventColumns {
                 index = transferValues(Column.CHANGE_DURATION, values, index, Math.min(count, index + 1));
             }
             if ((flags & CHANGE_HAS_POWER) != 0 && index < count) {
-                values[index] = swapWithMaxPower(
-                        transferSigned(Column.CHANGE_POWER, Column.CHANGE_POWER_LOW, swapWithMaxPower(values[index])));
+                values[index] = swapWithMaxPower(transferLargeValue(
+                        Column.CHANGE_POWER, Column.CHANGE_POWER_LOW, swapWithMaxPower(values[index])));
                 index++;
             }
             index = transferValues(Column.CHANGE_PRICE, values, index, Math.min(count, index + 1));
@@ -227,7 +227,7 @@ public final class EventColumns {
         return power == maxPower || power == 0 ? power ^ maxPower : power;
     }
 
-    private long transferSigned(Column column, Column lowColumn, long value) {
+    private long transferLargeValue(Column column, Column lowColumn, long value) {
         return block.transferSplit(column, lowColumn, 1, value);
     }
 

@@ -1,0 +1,85 @@
+package org.gridmarket.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.ShardCluster.awaitCondition;
+import static org.gridmarket.shard.TestGrid.FAR_SHARD;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.shard.audit.Audit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FullDiskTest {
+    private static final String DEVICE_ID = "far-0";
+    private static final OrderTerms TERMS =
+            TestGrid.createCommands(DEVICE_ID, 1, 1).get(0).terms();
+
+    @Test
+    void fullMajorityRefusesNewOrdersButTakesCancels(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            cluster.setFreeDiskPercent("a", 1);
+            TestClient client = TestClient.loadGrid(cluster);
+            client.submit(createPlace(1, "first"));
+            client.submit(createPlace(2, "second"));
+
+            setFreeDisk(cluster, 15, DiskState.DISK_LOW);
+            client.submit(createPlace(3, "refused"));
+            client.submit(createCancel(4, "first"));
+
+            setFreeDisk(cluster, 5, DiskState.DISK_CRITICAL);
+            try (TestStream stream = new TestStream(
+                    cluster.connect(cluster.awaitLeaderId(FAR_SHARD), TestClient.OPERATOR),
+                    OpenStream.newBuilder().setShardId(FAR_SHARD))) {
+                stream.send(createPlace(5, "unlogged"));
+                assertThat(stream.readItem().hasOverloaded()).isTrue();
+            }
+            client.submit(createCancel(5, "second"));
+
+            setFreeDisk(cluster, 50, DiskState.DISK_OK);
+            client.submit(createPlace(6, "third"));
+
+            List<DecodedEvent> decisions = client.listEvents(DEVICE_ID, 0, 100).stream()
+                    .filter(event -> event.getCommand() != null)
+                    .toList();
+            assertThat(decisions)
+                    .map(DecodedEvent::getType)
+                    .containsExactly(
+                            EventType.ACCEPTED,
+                            EventType.ACCEPTED,
+                            EventType.REFUSED,
+                            EventType.CANCELLED,
+                            EventType.CANCELLED,
+                            EventType.ACCEPTED);
+            assertThat(decisions.get(2).getRefusalReason()).isEqualTo(RefusalReason.DISK_FULL);
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    private static void setFreeDisk(ShardCluster cluster, int percent, DiskState expectedState) {
+        cluster.setFreeDiskPercent("b", percent);
+        awaitCondition()
+                .until(() -> ShardCluster.NODE_IDS.stream()
+                        .allMatch(nodeId -> cluster.getHost(nodeId)
+                                        .requireReplica(FAR_SHARD)
+                                        .getDiskState()
+                                == expectedState));
+    }
+
+    private static List<Command> createPlace(long sequence, String orderId) {
+        return List.of(new Command(DEVICE_ID, sequence, Action.PLACE, orderId, TERMS, Command.NO_QUOTE));
+    }
+
+    private static List<Command> createCancel(long sequence, String orderId) {
+        return List.of(new Command(DEVICE_ID, sequence, Action.CANCEL, orderId, null, Command.NO_QUOTE));
+    }
+}

@@ -1,0 +1,54 @@
+package org.gridmarket.shard;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.gridmarket.protocol.control.DiskState;
+
+/** The last known disk state of this node and of its peers. It is thread-safe. */
+final class DiskMonitor {
+    private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final String nodeId;
+    private final Supplier<DiskSpace> probe;
+    private final Map<String, Report> reportsByNodeId = new ConcurrentHashMap<>();
+    private volatile DiskSpace space = new DiskSpace(0, 0);
+
+    private record Report(DiskState state, long nanos) {}
+
+    DiskMonitor(String nodeId, Supplier<DiskSpace> probe) {
+        this.nodeId = nodeId;
+        this.probe = probe;
+        takeSample();
+    }
+
+    void takeSample() {
+        space = probe.get();
+        recordState(nodeId, space.getState());
+    }
+
+    DiskSpace getSpace() {
+        return space;
+    }
+
+    void recordState(String reportingNodeId, DiskState state) {
+        reportsByNodeId.put(reportingNodeId, new Report(state, System.nanoTime()));
+    }
+
+    /** Returns the state of the fullest disk that a commit needs. One full disk of three stops nothing, unless a node is down. */
+    DiskState getQuorumState(List<String> replicaNodeIds) {
+        long nowNanos = System.nanoTime();
+        return replicaNodeIds.stream()
+                .flatMap(id -> Stream.ofNullable(reportsByNodeId.get(id)))
+                .filter(report -> nowNanos - report.nanos() < MAX_REPORT_AGE_NANOS)
+                .map(Report::state)
+                .sorted()
+                .limit(replicaNodeIds.size() / 2 + 1)
+                .max(Comparator.naturalOrder())
+                .orElse(DiskState.DISK_OK);
+    }
+}
