@@ -89,7 +89,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--set-up-seconds",
             paramLabel = "S",
             description = "The market time that local nodes get to fill the book, if the run has a slot boundary."
-                    + " By default, 15 s and 1 s per 40,000 devices.")
+                    + " By default, 30 s and 1 s per 40,000 devices.")
     private @Nullable Integer setUpSeconds;
 
     @Mixin
@@ -112,7 +112,7 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Workload workload = workloadOptions.createWorkload();
         long clockStartMillis = workload.computeClockStartMillis(
-                Objects.requireNonNullElse(setUpSeconds, 15 + grid.deviceCount / 40_000));
+                Objects.requireNonNullElse(setUpSeconds, 30 + grid.deviceCount / 40_000));
         Partition partition = Partition.parseText(partitionText);
         if (partition.count() > 1 && clusterFilePath == null) {
             throw new InvalidInputException("--partition " + partitionText + " needs --cluster");
