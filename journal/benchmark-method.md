@@ -3,7 +3,7 @@
 ## Problem
 
 A market can look fast by queueing everything, and a load generator that waits for answers hides every stall. The figure that
-matters is commands per second per server core at p99 ≤ 100 ms, with right answers.
+matters is commands per second per server core at p99 ≤ 100 ms, with right answers. [Independent clients](many-clients.md) came later.
 
 ## Roofline
 

@@ -69,7 +69,7 @@ the long wait is that each loss came before the previous replica could vote agai
 
 ## After the third round of optimization
 
-Commit `b7155aa` unless stated; `9559577` differs only in a feeder's expected demand on its first day. [Performance](../docs/performance.md) has the commands,
+Commit `b7155aa` unless stated; `9559577` differs only in a feeder's expected demand on its first day. [The figures of that time](one-client-figures.md) have the commands,
 the thirty minutes and the probes. The data was on the plain virtual disk. No run had an undecided command. The run with the headroom probes counted
 930 violations, and the 20 examples that it kept all name the probe's devices. The other runs had none.
 
