@@ -5,7 +5,9 @@ package org.gridmarket.core.allowance;
  * buy energy, and the orders that buy relief sell energy.
  */
 public enum ReliefStep {
-    /** Finds how much the queued orders would buy, with no order's energy counted in two rows. It changes nothing. */
+    /** Finds how much the offers would sell, with no order's energy counted in two rows. It changes nothing. */
+    ASK,
+    /** Finds in the same way how much of that the queued orders would buy. */
     BID,
     /** Returns unsold allowance of the opposite row, which the sellers need. */
     RECALL,

@@ -130,7 +130,12 @@ final class ReliefQuoter {
         for (int order : listOrders(rows, true)) {
             loadOrder(order);
             for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-                long watts = computeOfferedWatts(order, row, computeMaxCost(row));
+                long watts = computeWatts(
+                        order,
+                        Horizon.toOppositeRow(row),
+                        -computeMaxCost(row),
+                        orders.getUnfilledWh(order),
+                        Long.MAX_VALUE);
                 if (watts > 0) {
                     long rowId = horizon.toRowId(row);
                     int cost = Math.max(-orders.getMaxCost(order), getEnergyCost(row));
@@ -148,7 +153,7 @@ final class ReliefQuoter {
             long neededWh = computeNeededWh(order, rows);
             int rank = neededWh > 0 ? ranker.computeRank(order) : 0;
             for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
-                long watts = computeBidWatts(order, row, getEnergyCost(row), neededWh);
+                long watts = computeWatts(order, row, getEnergyCost(row), neededWh, Long.MAX_VALUE);
                 if (watts > 0) {
                     long rowId = horizon.toRowId(row);
                     quotesByRowId.merge(
@@ -197,24 +202,28 @@ final class ReliefQuoter {
         book.workspace.homeBookings.load(book, order);
     }
 
-    /** Returns the power with which the order would relieve the congested {@code row} at {@code cost}. */
-    long computeOfferedWatts(int order, int row, int cost) {
-        long watts = computeCrossableWatts(order, Horizon.toOppositeRow(row), -cost);
-        return Units.computeEnergyWh(watts, getRemainingSeconds(row)) == 0 ? 0 : watts;
+    /** Returns the power that the order would add in {@code row} at {@code cost}, up to {@code maxWh} and {@code maxWatts}. */
+    long computeWatts(int order, int row, int cost, long maxWh, long maxWatts) {
+        if (maxWh <= 0
+                || orders.getDirection(order) != Horizon.toDirection(row)
+                || cost > orders.getMaxCost(order)
+                || !book.coversRestOfSlot(order, Horizon.toSlot(row))) {
+            return 0;
+        }
+        long totalWh = Units.computeEnergyWh(getHeldWatts(row), getRemainingSeconds(row)) + maxWh;
+        long neededWatts = Units.computePowerWatts(totalWh, getRemainingSeconds(row)) - getHeldWatts(row);
+        return Math.min(Math.min(maxWatts, neededWatts), matcher.computeCrossableWatts(order, Horizon.toSlot(row)));
     }
 
-    /** Returns the relief that the order would buy in {@code row} at {@code cost}, up to {@code neededWh}. */
-    long computeBidWatts(int order, int row, int cost, long neededWh) {
-        long neededWatts = Units.computePowerWatts(Math.max(0, neededWh), getRemainingSeconds(row));
-        return Math.min(neededWatts, computeCrossableWatts(order, row, cost));
+    /** Returns the power of the order's fill over the rest of the slot of {@code row}. */
+    int getHeldWatts(int row) {
+        return book.workspace.schedule.getReliefWatts(
+                horizon.getEndSecond(Horizon.toSlot(row)) - getRemainingSeconds(row));
     }
 
-    private long computeCrossableWatts(int order, int row, int cost) {
-        return orders.getDirection(order) == Horizon.toDirection(row)
-                        && cost <= orders.getMaxCost(order)
-                        && book.coversRestOfSlot(order, Horizon.toSlot(row))
-                ? matcher.computeCrossableWatts(order, Horizon.toSlot(row))
-                : 0;
+    long computeAddedWh(int row, long watts) {
+        return Units.computeEnergyWh(getHeldWatts(row) + watts, getRemainingSeconds(row))
+                - Units.computeEnergyWh(getHeldWatts(row), getRemainingSeconds(row));
     }
 
     /** Returns the order's energy that must come from congested rows or {@code reliefRows}. The rest needs no rent. */
@@ -237,7 +246,7 @@ final class ReliefQuoter {
         return neededWh;
     }
 
-    int getRemainingSeconds(int row) {
+    private int getRemainingSeconds(int row) {
         return (int) Math.min(
                 horizon.getSlotSeconds(), horizon.getEndSecond(Horizon.toSlot(row)) - horizon.getTradingSecond());
     }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
@@ -79,7 +78,7 @@ final class ReliefTrader implements ReliefExecutor {
         switch (request.step()) {
             case BID -> execution.serveBuyers(true);
             case RECALL -> Arrays.fill(execution.remainingWatts, 0);
-            case SELL -> execution.fillSellers();
+            case ASK, SELL -> execution.serveSellers();
             case BUY -> {
                 execution.serveBuyers(true);
                 // If the bids have changed since they were counted, any queued order is better than a curtailment.
@@ -100,6 +99,10 @@ final class ReliefTrader implements ReliefExecutor {
         /** Whether the feeder runs the round itself. Both sides then trade in one input, and need no headroom. */
         private final boolean local;
 
+        private final boolean selling;
+        /** A step that only counts takes one order of each device, because they share its rating. */
+        private final IntOpenHashSet countedDevices = new IntOpenHashSet();
+
         private final List<ReliefLot> lots;
         private final BitSet rows;
         private final long[] remainingWatts;
@@ -107,6 +110,7 @@ final class ReliefTrader implements ReliefExecutor {
         Execution(ReliefCall request) {
             this.request = request;
             local = request.depth() == boundary.getDepth();
+            selling = request.step() == ReliefStep.ASK || request.step() == ReliefStep.SELL;
             lots = ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))));
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();
@@ -116,9 +120,9 @@ final class ReliefTrader implements ReliefExecutor {
             if (congestedRow < 0 || !(boundary.allowsRelief(congestedRow) || request.step() == ReliefStep.CLOSE)) {
                 return 0;
             }
-            boolean opposite = request.step() == ReliefStep.RECALL || request.step() == ReliefStep.SELL;
+            boolean opposite = selling || request.step() == ReliefStep.RECALL;
             int row = opposite ? Horizon.toOppositeRow(congestedRow) : congestedRow;
-            long limitWatts = request.step() == ReliefStep.BID
+            long limitWatts = request.step() == ReliefStep.ASK || request.step() == ReliefStep.BID
                     ? boundary.getCapacity().getWatts(row)
                     : boundary.getSafeLimit(row);
             return local ? Long.MAX_VALUE : limitWatts - book.positions.getFloor(row);
@@ -132,23 +136,13 @@ final class ReliefTrader implements ReliefExecutor {
             return Arrays.stream(remainingWatts).allMatch(watts -> watts == 0);
         }
 
-        void fillSellers() {
+        void serveSellers() {
             IntList sellers = quoter.listOrders(rows, true);
             sellers.sort((int left, int right) -> Integer.compare(orders.getMaxCost(right), orders.getMaxCost(left)));
-            for (int sellerIndex = 0; sellerIndex < sellers.size() && !isComplete(); sellerIndex++) {
-                int order = sellers.getInt(sellerIndex);
+            for (int index = 0; index < sellers.size() && !isComplete(); index++) {
+                int order = sellers.getInt(index);
                 quoter.loadOrder(order);
-                trader.begin(order);
-                for (int index = 0; index < lots.size(); index++) {
-                    ReliefLot lot = lots.get(index);
-                    long watts = takeWatts(index, quoter.computeOfferedWatts(order, getRow(lot), lot.cost()));
-                    if (watts > 0) {
-                        tradeLot(order, lot, watts);
-                        sales.add(new Sale(orders.getDevice(order), orders.getId(order), lot.rowId(), watts));
-                        quoter.setExcessWatts(getRow(lot), quoter.getExcessWatts(getRow(lot)) - watts);
-                    }
-                }
-                trader.commitAndEmitChanges(order, EventType.FILLED);
+                serveOrder(order, orders.getUnfilledWh(order));
             }
         }
 
@@ -156,27 +150,51 @@ final class ReliefTrader implements ReliefExecutor {
             if (isComplete()) {
                 return;
             }
-            boolean trading = request.step() == ReliefStep.BUY;
             RankedOrders buyers = book.workspace.rankedOrders;
             buyers.select(book, new IntOpenHashSet(quoter.listOrders(rows, false))::contains);
-            for (int buyerIndex = 0; buyerIndex < buyers.size() && !isComplete(); buyerIndex++) {
-                int order = buyers.get(buyerIndex);
+            for (int index = 0; index < buyers.size() && !isComplete(); index++) {
+                int order = buyers.get(index);
                 quoter.loadOrder(order);
-                long neededWh = neededOnly ? quoter.computeNeededWh(order, rows) : orders.getUnfilledWh(order);
-                if (trading) {
-                    trader.begin(order);
-                }
-                for (int index = 0; index < lots.size(); index++) {
-                    ReliefLot lot = lots.get(index);
-                    long watts = takeWatts(index, quoter.computeBidWatts(order, getRow(lot), lot.cost(), neededWh));
-                    neededWh -= Units.computeEnergyWh(watts, quoter.getRemainingSeconds(getRow(lot)));
-                    if (trading && watts > 0) {
-                        tradeLot(order, lot, watts);
+                serveOrder(order, neededOnly ? quoter.computeNeededWh(order, rows) : orders.getUnfilledWh(order));
+            }
+        }
+
+        /** Gives the loaded order up to {@code maxWh} of the lots. */
+        private void serveOrder(int order, long maxWh) {
+            boolean trading = request.step() == ReliefStep.SELL || request.step() == ReliefStep.BUY;
+            if (trading) {
+                trader.begin(order);
+            } else if (countedDevices.contains(orders.getDevice(order))) {
+                return;
+            }
+            long remainingWh = maxWh;
+            for (int index = 0; index < lots.size(); index++) {
+                ReliefLot lot = lots.get(index);
+                int row = selling ? Horizon.toOppositeRow(getRow(lot)) : getRow(lot);
+                long watts = quoter.computeWatts(
+                        order, row, selling ? -lot.cost() : lot.cost(), remainingWh, remainingWatts[index]);
+                if (watts > 0) {
+                    remainingWatts[index] -= watts;
+                    remainingWh -= quoter.computeAddedWh(row, watts);
+                    countedDevices.add(orders.getDevice(order));
+                    if (trading) {
+                        fillOrder(order, lot, watts);
                     }
                 }
-                if (trading) {
-                    trader.commitAndEmitChanges(order, EventType.FILLED);
-                }
+            }
+            if (trading) {
+                trader.commitAndEmitChanges(order, EventType.FILLED);
+            }
+        }
+
+        private void fillOrder(int order, ReliefLot lot, long watts) {
+            tradeLot(order, lot, watts);
+            if (selling) {
+                sales.add(new Sale(orders.getDevice(order), orders.getId(order), lot.rowId(), watts));
+                quoter.setExcessWatts(getRow(lot), quoter.getExcessWatts(getRow(lot)) - watts);
+                // The response shifts the reported curve, which is only an estimate where the capacity caps it.
+                int slot = Horizon.toSlot(getRow(lot));
+                book.queueChanges[Horizon.toDirection(getRow(lot)).getIndex()].record(slot, slot + 1, 0);
             }
         }
 
@@ -196,22 +214,14 @@ final class ReliefTrader implements ReliefExecutor {
             if (order != OrderTable.NONE) {
                 ReliefLot lot = lots.get(index);
                 trader.begin(order);
-                long startSecond =
-                        horizon.getEndSecond(Horizon.toSlot(getRow(lot))) - quoter.getRemainingSeconds(getRow(lot));
-                long watts =
-                        takeWatts(index, Math.min(sale.watts(), book.workspace.schedule.getReliefWatts(startSecond)));
+                long watts = Math.min(remainingWatts[index], Math.min(sale.watts(), quoter.getHeldWatts(getRow(lot))));
+                remainingWatts[index] -= watts;
                 if (watts > 0) {
                     tradeLot(order, lot, -watts);
                 }
                 trader.commitAndEmitChanges(order, EventType.CURTAILED);
                 closer.closeIfReleased(order);
             }
-        }
-
-        private long takeWatts(int index, long maxWatts) {
-            long watts = Math.min(remainingWatts[index], maxWatts);
-            remainingWatts[index] -= watts;
-            return watts;
         }
 
         private void tradeLot(int order, ReliefLot lot, long watts) {

@@ -154,6 +154,7 @@ final class ReliefRouter implements ReliefExecutor {
         long remainingWatts = Math.min(
                 lot.watts(),
                 switch (step) {
+                    case ASK -> lot.watts();
                     // In its own round, the market's sellers make room for its buyers.
                     case BID ->
                         request.depth() == boundary.getDepth()
@@ -177,7 +178,7 @@ final class ReliefRouter implements ReliefExecutor {
                         .add(lot.withWatts(watts));
             }
         }
-        if (step != ReliefStep.BID && step != ReliefStep.RECALL) {
+        if (step != ReliefStep.ASK && step != ReliefStep.BID && step != ReliefStep.RECALL) {
             clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? oppositeRow : row, wattsByChild);
         }
     }
@@ -189,7 +190,7 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case SELL -> quotes.listSellers(lot);
+            case ASK, SELL -> quotes.listSellers(lot);
             case BUY -> ReliefShare.sortShares(participants.map(participant -> participant.getBidShare(lot)));
             case CLOSE ->
                 participants.map(participant -> participant.getSoldShare(lot)).toList();

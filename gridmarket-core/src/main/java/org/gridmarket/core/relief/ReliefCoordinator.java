@@ -12,6 +12,7 @@ import org.gridmarket.core.allowance.ReliefMessage;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -44,6 +45,9 @@ public final class ReliefCoordinator {
     private boolean running;
     /** The real time at which the open round times out or, with none open, from which the next may start. */
     private long dueMillis;
+
+    /** The congested direction of the latest own round. */
+    private Direction direction = Direction.IMPORT;
 
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
@@ -109,11 +113,15 @@ public final class ReliefCoordinator {
             startStep(boundary.getLink().getIncomingRelief().call());
         } else if (!isRoundOpen()) {
             List<ReliefQuote> quotes = executor.refreshQuotes();
-            List<ReliefLot> lots = selectLots(quotes);
+            // With both directions in one round, an order could count as a seller and as a buyer.
+            List<ReliefLot> lots = selectLots(quotes, direction.getOpposite());
+            boolean switchesDirection = !lots.isEmpty();
+            lots = switchesDirection ? lots : selectLots(quotes, direction);
             hasCrossedQuotes = !lots.isEmpty();
             if (hasCrossedQuotes && due && roundCountInTick < MAX_ROUNDS_PER_TICK) {
                 roundCountInTick++;
-                startStep(new ReliefCall(0, ReliefStep.BID, boundary.getDepth(), lots));
+                direction = switchesDirection ? direction.getOpposite() : direction;
+                startStep(new ReliefCall(0, ReliefStep.ASK, boundary.getDepth(), lots));
             } else {
                 publishQuotes(quotes);
             }
@@ -129,11 +137,14 @@ public final class ReliefCoordinator {
         executor.startStep(newRequest);
     }
 
-    private List<ReliefLot> selectLots(List<ReliefQuote> quotes) {
+    private List<ReliefLot> selectLots(List<ReliefQuote> quotes, Direction congestedDirection) {
         List<ReliefLot> lots = new ArrayList<>();
         for (ReliefQuote quote : quotes) {
             int row = horizon.findTradingRow(quote.rowId());
-            if (row >= 0 && quote.isCrossed() && boundary.allowsRelief(row)) {
+            if (row >= 0
+                    && Horizon.toDirection(row) == congestedDirection
+                    && quote.isCrossed()
+                    && boundary.allowsRelief(row)) {
                 long excessWatts = executor.getExcessWatts(row);
                 if (excessWatts > 0
                         && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
@@ -166,6 +177,7 @@ public final class ReliefCoordinator {
 
     private void continueOwnRound(List<ReliefLot> executedLots) {
         switch (request.step()) {
+            case ASK -> startStep(request.withLots(ReliefStep.BID, executedLots));
             case BID -> startStep(request.withLots(ReliefStep.SELL, executedLots));
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
@@ -180,7 +192,7 @@ public final class ReliefCoordinator {
         List<ReliefLot> releasedLots = switch (request.step()) {
             case RECALL, SELL -> executedLots;
             case BUY -> ReliefLot.subtractLots(request.lots(), executedLots);
-            case BID, CLOSE -> List.of();
+            case ASK, BID, CLOSE -> List.of();
         };
         for (ReliefLot lot : releasedLots) {
             int congestedRow = horizon.findTradingRow(lot.rowId());
@@ -212,6 +224,7 @@ public final class ReliefCoordinator {
         request = request.transfer(codec);
         running = codec.transfer(running);
         dueMillis = codec.transfer(dueMillis);
+        direction = Direction.values()[codec.transfer(direction.ordinal())];
         roundCountInTick = codec.transfer(roundCountInTick);
         hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
     }
