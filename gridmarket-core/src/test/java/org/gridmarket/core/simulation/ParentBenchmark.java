@@ -1,10 +1,13 @@
 package org.gridmarket.core.simulation;
 
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketMessage;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
@@ -22,15 +25,17 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 
-/** Times a congested substation whose 600 feeders are on another shard. journal/parent-clearing.md has the command. */
+/** Times a congested supply point whose feeders are on another shard. journal/parent-clearing.md has the command. */
 public final class ParentBenchmark {
-    private static final int FEEDER_COUNT = 600;
+    private static final int FEEDER_COUNT = Integer.getInteger("feederCount", 600);
     private static final int DEVICES_PER_FEEDER = 100;
     private static final int DEVICE_COUNT = FEEDER_COUNT * DEVICES_PER_FEEDER;
-    private static final int COMMANDS_PER_TICK = 1000;
-    private static final int WARMUP_TICK_COUNT = 20;
+    private static final int COMMANDS_PER_TICK = Integer.getInteger("commandsPerTick", 1000);
+    private static final int HORIZON_HOURS = Integer.getInteger("horizonHours", 36);
+    private static final int SUPPLIED_HOURS = Integer.getInteger("suppliedHours", HORIZON_HOURS);
+    private static final int WARMUP_TICK_COUNT = 80;
     private static final int MEASURED_TICK_COUNT = 40;
-    private static final long SLOT_MILLIS = 1_800_000;
+    private static final long SLOT_MILLIS = Integer.getInteger("slotMinutes", 30) * 60_000L;
     private static final long START_MILLIS =
             Instant.parse("2027-01-12T18:00:00Z").toEpochMilli();
 
@@ -42,6 +47,8 @@ public final class ParentBenchmark {
     private final int[] sequences = new int[DEVICE_COUNT];
     private long elapsedMillis;
     private long parentNanos;
+    private long feederNanos;
+    private long longestParentNanos;
     private long messageBytes;
 
     private static final class Output implements ShardOutput {
@@ -70,36 +77,56 @@ public final class ParentBenchmark {
 
     private void runBenchmark() {
         createMarkets();
-        runTicks(4, 0);
+        measurePhase("opening", MEASURED_TICK_COUNT, 0);
+        measurePhase("idle", MEASURED_TICK_COUNT, 0);
         IntStream.range(0, DEVICE_COUNT).forEach(this::submitOrder);
-        runTicks(WARMUP_TICK_COUNT, COMMANDS_PER_TICK);
+        measurePhase("herd", WARMUP_TICK_COUNT, COMMANDS_PER_TICK);
+        measurePhase("steady", MEASURED_TICK_COUNT, COMMANDS_PER_TICK);
+    }
+
+    private void measurePhase(String name, int tickCount, int commandsPerTick) {
         parentNanos = 0;
+        feederNanos = 0;
+        longestParentNanos = 0;
         messageBytes = 0;
-        runTicks(MEASURED_TICK_COUNT, COMMANDS_PER_TICK);
+        runTicks(tickCount, commandsPerTick);
+        System.gc();
         System.out.printf(
-                "%.2f ms per tick in the parents, %d kB of messages per tick, %d kWh filled%n",
-                parentNanos / 1e6 / MEASURED_TICK_COUNT,
-                messageBytes / 1000 / MEASURED_TICK_COUNT,
+                "%-7s per tick: parent %.1f ms (longest %.0f), feeders %.1f ms, messages %d kB; heap %d MB, %d kWh filled%n",
+                name,
+                parentNanos / 1e6 / tickCount,
+                longestParentNanos / 1e6,
+                feederNanos / 1e6 / tickCount,
+                messageBytes / 1000 / tickCount,
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000,
                 feederOutput.filledWh / 1000);
+    }
+
+    private static long measureCpuNanos(Runnable task) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        task.run();
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
     }
 
     private void createMarkets() {
         advanceClocks();
+        Operation configure = new Operation.Configure(MarketParameters.DEFAULTS.withValues(
+                Map.of("slot_minutes", SLOT_MILLIS / 60_000, "horizon_hours", (long) HORIZON_HOURS)));
+        parents.apply(configure);
+        feeders.apply(configure);
         List<String> feederIds = IntStream.range(0, FEEDER_COUNT)
                 .mapToObj(index -> "feeder-" + index)
                 .toList();
-        openMarket(parents, "gsp", NodeKind.GSP, DEVICE_COUNT * 2000L, List.of(), List.of("substation"));
-        openMarket(parents, "substation", NodeKind.SUBSTATION, DEVICE_COUNT * 1000L, List.of("gsp"), feederIds);
+        openMarket(parents, "gsp", NodeKind.GSP, DEVICE_COUNT * 1000L, List.of(), feederIds);
         for (int feeder = 0; feeder < FEEDER_COUNT; feeder++) {
             String id = feederIds.get(feeder);
-            openMarket(
-                    feeders, id, NodeKind.FEEDER, DEVICES_PER_FEEDER * 2000L, List.of("gsp", "substation"), List.of());
+            openMarket(feeders, id, NodeKind.FEEDER, DEVICES_PER_FEEDER * 2000L, List.of("gsp"), List.of());
             List<Device> devices = IntStream.range(feeder * DEVICES_PER_FEEDER, (feeder + 1) * DEVICES_PER_FEEDER)
                     .mapToObj(index -> new Device("device-" + index, "home-" + index, id, DeviceKind.EV, 7000, 0))
                     .toList();
             feeders.apply(new Operation.EnrolDevices(id, devices));
         }
-        List<SlotSupply> supply = IntStream.range(0, 72)
+        List<SlotSupply> supply = IntStream.range(0, (int) (SUPPLIED_HOURS * 3_600_000L / SLOT_MILLIS))
                 .mapToObj(slot -> new SlotSupply(
                         START_MILLIS + slot * SLOT_MILLIS, List.of(new Tranche(5000, DEVICE_COUNT * 2000L))))
                 .toList();
@@ -124,7 +151,7 @@ public final class ParentBenchmark {
                 Side.BUY,
                 random.nextInt(2000, 25_000),
                 START_MILLIS,
-                START_MILLIS + random.nextInt(12, 30) * SLOT_MILLIS,
+                START_MILLIS + random.nextInt(12, 30) * 1_800_000L,
                 7000,
                 ServiceLevel.ALL.get(random.nextInt(ServiceLevel.ALL.size())),
                 OrderTerms.NO_LIMIT_PRICE);
@@ -136,13 +163,14 @@ public final class ParentBenchmark {
         for (int tick = 0; tick < tickCount; tick++) {
             random.ints(commandsPerTick, 0, DEVICE_COUNT).forEach(this::submitOrder);
             advanceClocks();
-            feeders.tick();
-            List<MarketMessage> summaries = drainMessages(feederOutput);
-            long startNanos = System.nanoTime();
-            parents.deliver(summaries);
-            parents.tick();
-            parentNanos += System.nanoTime() - startNanos;
-            feeders.deliver(drainMessages(parentOutput));
+            feederNanos += measureCpuNanos(feeders::tick);
+            long nanos = measureCpuNanos(() -> {
+                parents.deliver(drainMessages(feederOutput));
+                parents.tick();
+            });
+            parentNanos += nanos;
+            longestParentNanos = Math.max(longestParentNanos, nanos);
+            feederNanos += measureCpuNanos(() -> feeders.deliver(drainMessages(parentOutput)));
         }
     }
 
