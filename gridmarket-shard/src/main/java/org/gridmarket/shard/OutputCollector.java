@@ -84,6 +84,11 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     }
 
     @Override
+    public void onUnbalancedSlot(String marketId, long slotStartMillis) {
+        observer.onUnbalancedSlot(marketId, slotStartMillis);
+    }
+
+    @Override
     public boolean acceptsPostings() {
         return observer.acceptsPostings();
     }

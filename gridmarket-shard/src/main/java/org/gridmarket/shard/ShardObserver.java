@@ -31,6 +31,8 @@ public interface ShardObserver {
 
     default void onSettled(SettlementRow row) {}
 
+    default void onUnbalancedSlot(String marketId, long slotStartMillis) {}
+
     default boolean acceptsPostings() {
         return false;
     }

@@ -14,6 +14,9 @@ public interface Allocator {
         }
     }
 
+    /** Adopts the supply curves and the slice signal of the boundary's link, and sets the energy prices. */
+    void applySupply(Boundary.PriceListener listener);
+
     /** Reconsiders every row, because the lead times or the rules changed. */
     void review();
 

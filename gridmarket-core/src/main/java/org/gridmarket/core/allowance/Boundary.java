@@ -19,6 +19,9 @@ public final class Boundary {
 
     /** Hears of each slot whose energy price has changed. */
     public interface PriceListener {
+        PriceListener NONE = (slot, oldPrice, newPrice) -> {};
+
+        /** Receives the import prices. {@code oldPrice} is {@link #NO_PRICE} unless the export price has moved equally. */
         void onPriceChange(int slot, int oldPrice, int newPrice);
     }
 
@@ -27,6 +30,7 @@ public final class Boundary {
     private final Capacity capacity;
     private final Link link;
     private final int depth;
+    private final long ratingWatts;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
@@ -35,6 +39,10 @@ public final class Boundary {
         rows = new Table(horizon.getRowCount(), Row.COLUMN_COUNT);
         capacity = new Capacity(node, horizon, rows);
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
+        ratingWatts = Math.max(node.importLimitWatts(), node.exportLimitWatts());
+        if (isRoot()) {
+            link.setSliceSignal(SliceSignal.WHOLE);
+        }
     }
 
     public Horizon getHorizon() {
@@ -60,6 +68,11 @@ public final class Boundary {
         return depth;
     }
 
+    /** Returns the higher of the limits that the node was added with. */
+    public long getRatingWatts() {
+        return ratingWatts;
+    }
+
     public boolean isRoot() {
         return depth == 0;
     }
@@ -77,6 +90,7 @@ public final class Boundary {
         return rows.get(row, Row.TERMS) != 0;
     }
 
+    /** Returns the energy price of the next Wh in the direction of {@code row}. */
     public int getEnergyPrice(int row) {
         return rows.get(row, Row.ENERGY_PRICE);
     }
@@ -236,7 +250,7 @@ public final class Boundary {
     }
 
     /** Receives a signal, and returns the rows that it changes. */
-    public BitSet receive(Update signal, PriceListener listener) {
+    public BitSet receive(Update signal) {
         BitSet changedRows = new BitSet();
         link.receive(signal, changedRows::set);
         for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
@@ -246,36 +260,19 @@ public final class Boundary {
         if (recoveryPhase != RecoveryPhase.NONE) {
             copyAllFromLink();
         }
-        if (signal.prices != null) {
-            copyPrices(0, horizon.getSlotCount(), listener);
-        } else {
-            for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
-                // The slot may have entered the horizon after its price arrived.
-                copyPrices(Horizon.toSlot(row), Horizon.toSlot(row) + 1, listener);
-            }
-        }
         return changedRows;
     }
 
-    /** Sets a root's energy prices by slot, with {@link #NO_PRICE} for a slot that has no supply. */
-    public void setPrices(int[] prices, PriceListener listener) {
-        if (link.setPrices(new EnergyPrices(horizon.getStartSecond(0), prices))) {
-            copyPrices(0, prices.length, listener);
-        }
-    }
-
-    private void copyPrices(int firstSlot, int endSlot, PriceListener listener) {
-        EnergyPrices prices = link.getPrices();
-        int firstPricedSlot = horizon.getSlot(prices.getStartSecond());
-        for (int slot = firstSlot; slot < endSlot; slot++) {
-            int row = slot * Horizon.ROWS_PER_SLOT;
-            int price = prices.getPrice(slot - firstPricedSlot);
-            if (price != NO_PRICE && price != getEnergyPrice(row)) {
-                int oldPrice = getEnergyPrice(row);
-                rows.set(row, Row.ENERGY_PRICE, price);
-                rows.set(Horizon.toOppositeRow(row), Row.ENERGY_PRICE, price);
-                listener.onPriceChange(slot, oldPrice, price);
-            }
+    /** Sets the energy prices of the next Wh imported and exported in {@code slot}. */
+    public void setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
+        int importRow = slot * Horizon.ROWS_PER_SLOT;
+        int exportRow = Horizon.toOppositeRow(importRow);
+        int oldPrice = getEnergyPrice(importRow);
+        int exportChange = exportPrice - getEnergyPrice(exportRow);
+        if (importPrice != oldPrice || exportChange != 0) {
+            rows.set(importRow, Row.ENERGY_PRICE, importPrice);
+            rows.set(exportRow, Row.ENERGY_PRICE, exportPrice);
+            listener.onPriceChange(slot, importPrice - oldPrice == exportChange ? oldPrice : NO_PRICE, importPrice);
         }
     }
 
@@ -314,7 +311,7 @@ public final class Boundary {
     }
 
     public void transfer(Codec codec) {
-        rows.transfer(codec);
+        rows.transfer(codec, Row.VERSION_1_COLUMN_COUNT);
         capacity.transfer(codec);
         link.transfer(codec);
         recoveryPhase = recoveryPhase.transfer(codec);

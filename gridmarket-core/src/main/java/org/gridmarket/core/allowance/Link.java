@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -26,6 +27,7 @@ public final class Link {
     private static final int HEARTBEAT_MILLIS = 500;
 
     private final String peerId;
+    private final boolean toParent;
     private final Horizon horizon;
     private final Table outgoing;
     private final Table incoming;
@@ -43,10 +45,16 @@ public final class Link {
     private Forecast incomingForecast = Forecast.EMPTY;
     private long forecastChangeVersion;
 
-    /** The prices that a parent sends, or that a child has received. */
-    private EnergyPrices prices = EnergyPrices.EMPTY;
+    /** The curves and the signal that a parent sends, or that a child has received. */
+    private SupplyCurves curves = SupplyCurves.EMPTY;
 
-    private long pricesChangeVersion;
+    private SliceSignal sliceSignal = SliceSignal.NONE;
+
+    /** The report that a child sends, or that a parent has received. */
+    private SliceReport sliceReport = SliceReport.NONE;
+
+    private long curvesChangeVersion;
+    private long sliceChangeVersion;
     private ReliefMessage outgoingRelief = ReliefMessage.EMPTY;
     private ReliefMessage incomingRelief = ReliefMessage.EMPTY;
     private long reliefChangeVersion;
@@ -66,6 +74,7 @@ public final class Link {
     private Link(String peerId, Horizon horizon, boolean toParent) {
         this.peerId = peerId;
         this.horizon = horizon;
+        this.toParent = toParent;
         outgoing = new Table(horizon.getRowCount(), toParent ? Summary.COLUMN_COUNT : Signal.COLUMN_COUNT);
         incoming = new Table(horizon.getRowCount(), toParent ? Signal.COLUMN_COUNT : Summary.COLUMN_COUNT);
         outgoingHeader = new long[toParent ? Summary.Header.LENGTH : Signal.Header.LENGTH];
@@ -149,21 +158,36 @@ public final class Link {
         forecastChangeVersion = markChanged();
     }
 
-    EnergyPrices getPrices() {
-        return prices;
+    public SupplyCurves getCurves() {
+        return curves;
     }
 
-    /** Replaces the prices, and returns whether they changed. */
-    boolean setPrices(EnergyPrices newPrices) {
-        boolean changed = !prices.isEqualTo(newPrices);
-        prices = newPrices;
-        pricesChangeVersion = changed ? markChanged() : pricesChangeVersion;
-        return changed;
+    /** Equal curves replace the old ones too, so that the markets of a shard share one instance after a restore. */
+    public void setCurves(SupplyCurves newCurves) {
+        curvesChangeVersion = curves.isEqualTo(newCurves) ? curvesChangeVersion : markChanged();
+        curves = newCurves;
     }
 
-    /** Passes the energy prices that arrived on {@code parentLink} on to this link's child. */
-    public void forwardPrices(Link parentLink) {
-        setPrices(parentLink.prices);
+    public SliceSignal getSliceSignal() {
+        return sliceSignal;
+    }
+
+    public void setSliceSignal(SliceSignal signal) {
+        if (!sliceSignal.equals(signal)) {
+            sliceSignal = signal;
+            sliceChangeVersion = markChanged();
+        }
+    }
+
+    public SliceReport getSliceReport() {
+        return sliceReport;
+    }
+
+    public void setSliceReport(SliceReport report) {
+        if (!sliceReport.equals(report)) {
+            sliceReport = report;
+            sliceChangeVersion = markChanged();
+        }
     }
 
     public ReliefMessage getIncomingRelief() {
@@ -249,7 +273,9 @@ public final class Link {
         update.notBeforeSecond = horizon.getTradingSecond();
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
-        update.prices = pricesChangeVersion > acknowledgedVersion ? prices : null;
+        update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
+        update.sliceSignal = sliceChangeVersion > acknowledgedVersion && !toParent ? sliceSignal : null;
+        update.sliceReport = sliceChangeVersion > acknowledgedVersion && toParent ? sliceReport : null;
         update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
         update.rows = copyUnacknowledgedRows();
         recovery.amendUpdate(update);
@@ -288,7 +314,9 @@ public final class Link {
         echoedMillis = update.echoedMillis;
         incomingHeader = update.header;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
-        prices = Objects.requireNonNullElse(update.prices, prices);
+        curves = Objects.requireNonNullElse(update.curves, curves);
+        sliceSignal = Objects.requireNonNullElse(update.sliceSignal, sliceSignal);
+        sliceReport = Objects.requireNonNullElse(update.sliceReport, sliceReport);
         incomingRelief = Objects.requireNonNullElse(update.relief, incomingRelief);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
@@ -300,7 +328,8 @@ public final class Link {
             }
             setOutgoingForecast(outgoingForecast);
             reliefChangeVersion = reliefChangeVersion > 0 ? markChanged() : 0;
-            pricesChangeVersion = pricesChangeVersion > 0 ? markChanged() : 0;
+            curvesChangeVersion = curvesChangeVersion > 0 ? markChanged() : 0;
+            sliceChangeVersion = markChanged();
         }
 
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
@@ -363,13 +392,14 @@ public final class Link {
         incoming.transfer(codec);
         changeVersions.transfer(codec);
         codec.transferBits(changedRows);
-        outgoingHeader = codec.transfer(outgoingHeader);
-        incomingHeader = codec.transfer(incomingHeader);
+        // A summary's header is shorter in format version 1.
+        outgoingHeader = Arrays.copyOf(codec.transfer(outgoingHeader), outgoingHeader.length);
+        incomingHeader = Arrays.copyOf(codec.transfer(incomingHeader), incomingHeader.length);
         outgoingForecast = outgoingForecast.transfer(codec);
         incomingForecast = incomingForecast.transfer(codec);
         forecastChangeVersion = codec.transfer(forecastChangeVersion);
-        prices = prices.transfer(codec);
-        pricesChangeVersion = codec.transfer(pricesChangeVersion);
+        curves = curves.transfer(codec);
+        curvesChangeVersion = codec.transfer(curvesChangeVersion);
         lastChangeVersion = codec.transfer(lastChangeVersion);
         sentVersion = codec.transfer(sentVersion);
         acknowledgedVersion = codec.transfer(acknowledgedVersion);
@@ -381,6 +411,9 @@ public final class Link {
         peerStartSecond = codec.transfer(peerStartSecond);
         recovery.transfer(codec);
         if (codec.getVersion() > 1) {
+            sliceSignal = sliceSignal.transfer(codec);
+            sliceReport = sliceReport.transfer(codec);
+            sliceChangeVersion = codec.transfer(sliceChangeVersion);
             outgoingRelief = outgoingRelief.transfer(codec);
             incomingRelief = incomingRelief.transfer(codec);
             reliefChangeVersion = codec.transfer(reliefChangeVersion);

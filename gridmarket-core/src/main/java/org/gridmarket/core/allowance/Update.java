@@ -27,7 +27,13 @@ public final class Update {
     Forecast forecast;
 
     @Nullable
-    EnergyPrices prices;
+    SupplyCurves curves;
+
+    @Nullable
+    SliceSignal sliceSignal;
+
+    @Nullable
+    SliceReport sliceReport;
 
     @Nullable
     ReliefMessage relief;
@@ -53,6 +59,10 @@ public final class Update {
         return writer.drainToArray();
     }
 
+    public boolean hasSliceReport() {
+        return sliceReport != null;
+    }
+
     public boolean hasForecast() {
         return forecast != null;
     }
@@ -74,8 +84,16 @@ public final class Update {
         if (codec.transfer(hasForecast())) {
             forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).transfer(codec);
         }
-        if (codec.transfer(prices != null)) {
-            prices = Objects.requireNonNullElse(prices, EnergyPrices.EMPTY).transfer(codec);
+        if (codec.transfer(curves != null)) {
+            curves = Objects.requireNonNullElse(curves, SupplyCurves.EMPTY).transfer(codec);
+        }
+        if (codec.getVersion() > 1 && codec.transfer(sliceSignal != null)) {
+            sliceSignal =
+                    Objects.requireNonNullElse(sliceSignal, SliceSignal.NONE).transfer(codec);
+        }
+        if (codec.getVersion() > 1 && codec.transfer(hasSliceReport())) {
+            sliceReport =
+                    Objects.requireNonNullElse(sliceReport, SliceReport.NONE).transfer(codec);
         }
         rows = codec.transferDeltas(rows);
         if (codec.getVersion() > 1 && codec.transfer(relief != null)) {

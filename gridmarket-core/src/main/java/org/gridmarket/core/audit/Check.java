@@ -8,6 +8,7 @@ public enum Check {
     QUOTE_AGE("no quote older than 1 s executes"),
     SCHEDULE("each schedule change is consistent and not in the past"),
     MONEY("every account equals its recomputed postings"),
+    SUPPLY_COST("suppliers get their merit-order cost within 1%"),
     REPLICA_LOGS("the replicas' logs and state hashes agree"),
     HISTORY("each stored history equals the replayed events"),
     MOVES("a moved market has one owner and keeps its events");

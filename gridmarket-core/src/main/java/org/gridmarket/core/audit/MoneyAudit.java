@@ -19,7 +19,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 
 /**
  * Recomputes each account from its own source, and compares it with the settlement that the markets report. Device
- * accounts come from the events, the supplier's from energy times price, and rent from each market's component of each
+ * accounts come from the events, and the supplier's and each rent from their components of each
  * posting. No account is derived from the others. It is not thread-safe.
  */
 public final class MoneyAudit {
@@ -36,6 +36,8 @@ public final class MoneyAudit {
         final Sum paidToDevices = new Sum();
         final Sum paidToSupply = new Sum();
         final Sum rent = new Sum();
+        final Sum releaseMargin = new Sum();
+        final Sum supplySpread = new Sum();
         Money openingBalance = Money.ZERO;
         Money reported = Money.ZERO;
 
@@ -45,8 +47,8 @@ public final class MoneyAudit {
                     paidToDevices.getValue(),
                     paidToSupply.getValue(),
                     rent.getValue(),
-                    BigInteger.ZERO,
-                    BigInteger.ZERO));
+                    releaseMargin.getValue(),
+                    supplySpread.getValue()));
         }
     }
 
@@ -102,17 +104,16 @@ public final class MoneyAudit {
             violations.add(Check.MONEY, posting + " does not have one rent for each market on its path");
             return;
         }
-        long energyCost = posting.energyWh() * posting.energyPrice();
-        getAccounts(path.get(path.size() - 1), posting.slotStartMillis())
-                .paidToSupply
-                .add(energyCost);
+        Accounts feederAccounts = getAccounts(path.get(path.size() - 1), posting.slotStartMillis());
+        feederAccounts.paidToSupply.add(posting.supplyAmount());
+        feederAccounts.supplySpread.add(posting.supplySpread());
         long totalRent = 0;
         for (int depth = 0; depth < path.size(); depth++) {
             long rent = posting.rentByDepth().get(depth);
             getAccounts(path.get(depth), posting.slotStartMillis()).rent.add(rent);
             totalRent += rent;
         }
-        if (posting.deviceAmount() != energyCost + totalRent) {
+        if (posting.deviceAmount() != posting.supplyAmount() + totalRent) {
             violations.add(Check.MONEY, posting + " does not balance");
         }
     }
@@ -121,6 +122,7 @@ public final class MoneyAudit {
         Long2ObjectMap<Accounts> ledger = getLedger(event.getFeederId());
         for (int index = 0; index < event.getChangeCount(); index++) {
             Accounts accounts = getAccounts(ledger, event.getChangeStartMillis(index) / slotMillis * slotMillis);
+            accounts.releaseMargin.add(event.getChangeReleaseMargin(index));
             boolean isBuy = (event.getChangePowerWatts(index) > 0) == (event.getChangeKind(index) == FillKind.FILL);
             if (isBuy) {
                 accounts.charged.add(event.getChangeAmount(index));

@@ -16,6 +16,7 @@ import org.gridmarket.core.pricing.RentLadder;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.supply.FeederSlices;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Book {
     final AllocationPolicy policy;
     final Positions positions;
     final Ledger ledger;
+    final FeederSlices slices;
     final MarketMaker maker;
     final Offers offers;
 
@@ -66,7 +68,8 @@ final class Book {
         policy = policyFactory.createPolicy(boundary, devices, orders);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
-        maker = new MarketMaker(boundary, ledger);
+        slices = new FeederSlices(boundary, new BalancingHandler(this));
+        maker = new MarketMaker(boundary, ledger, slices);
         offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
     }
 
@@ -142,6 +145,17 @@ final class Book {
         offers.markImproved(getFirstSlot(order), getEndSlot(order), urgency);
     }
 
+    /** Returns the accounts of {@code slot} for {@link #emitPosting}, or null if the output takes no postings. */
+    long @Nullable [] beginPosting(int slot) {
+        return workspace.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
+    }
+
+    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh, boolean relief) {
+        if (oldAccounts != null) {
+            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
+        }
+    }
+
     boolean hasReportedQueue(int row) {
         int slot = Horizon.toSlot(row);
         return queueChanges[Horizon.toDirection(row).getIndex()].hasQueue(slot, slot + 1);
@@ -156,6 +170,7 @@ final class Book {
     }
 
     void closeSlot() {
+        slices.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -184,6 +199,7 @@ final class Book {
         unsettledIds.transfer(codec);
         policy.transfer(codec);
         ledger.transfer(codec);
+        slices.transfer(codec);
 
         offers.transfer(codec);
         codec.transferBits(changedRows);
@@ -207,7 +223,7 @@ final class Book {
                 horizon,
                 quotes,
                 positions,
-                maker,
+                slices,
                 changedRows,
                 urgentRows,
                 curveTimer,
@@ -216,6 +232,7 @@ final class Book {
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);
         policy.collectHotObjects(objects);
+        maker.collectHotObjects(objects);
         ledger.collectHotObjects(objects);
         offers.collectHotObjects(objects);
         queueChanges[0].collectHotObjects(objects);

@@ -22,7 +22,8 @@ final class EventBuffer implements DeviceEvent {
     private static final int WATTS = 3;
     private static final int ENERGY_WH = 4;
     private static final int AMOUNT = 5;
-    private static final int STRIDE = 6;
+    private static final int RELEASE_MARGIN = 6;
+    private static final int STRIDE = 7;
 
     private final ShardClock clock;
     private long[] changes = new long[64 * STRIDE];
@@ -45,7 +46,14 @@ final class EventBuffer implements DeviceEvent {
         this.clock = clock;
     }
 
-    void addChange(FillKind kind, long startSecond, long endSecond, int importWatts, int importWh, long amount) {
+    void addChange(
+            FillKind kind,
+            long startSecond,
+            long endSecond,
+            int importWatts,
+            int importWh,
+            long amount,
+            long releaseMargin) {
         int offset = changeCount++ * STRIDE;
         if (offset == changes.length) {
             changes = Arrays.copyOf(changes, offset * 2);
@@ -56,6 +64,7 @@ final class EventBuffer implements DeviceEvent {
         changes[offset + WATTS] = importWatts;
         changes[offset + ENERGY_WH] = importWh;
         changes[offset + AMOUNT] = amount;
+        changes[offset + RELEASE_MARGIN] = releaseMargin;
     }
 
     void setOrder(
@@ -190,6 +199,11 @@ final class EventBuffer implements DeviceEvent {
     @Override
     public int getChangeEnergyWh(int index) {
         return (int) changes[index * STRIDE + ENERGY_WH];
+    }
+
+    @Override
+    public long getChangeReleaseMargin(int index) {
+        return changes[index * STRIDE + RELEASE_MARGIN];
     }
 
     @Override

@@ -135,6 +135,11 @@ public final class Feeder implements Allocator {
         }
     }
 
+    @Override
+    public void applySupply(Boundary.PriceListener listener) {
+        book.slices.applySignal(listener);
+    }
+
     /** Notes that every price of {@code slot} has moved by {@code change}. */
     public void shiftPrice(int slot, int change) {
         book.offers.shiftPrice(slot, change);
@@ -171,6 +176,7 @@ public final class Feeder implements Allocator {
         }
         releaser.retryAll();
         curveBuilder.review();
+        book.slices.review();
 
         book.offers.markImproved(0, horizon.getSlotCount(), Urgency.IMMEDIATE);
         requestCurvesNow();
@@ -219,6 +225,7 @@ public final class Feeder implements Allocator {
             curveBuilder.publishPosition(row);
         }
         book.urgentRows.clear();
+        book.slices.report();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());
             nextCurveMillis = clock.getRealMillis()
@@ -251,6 +258,7 @@ public final class Feeder implements Allocator {
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
+            book.slices.returnUnusedDepth();
             if (curveBuilder.hasIdleHeadroom()) {
                 curveTimer.request(Urgency.PROMPT);
             }
@@ -260,7 +268,10 @@ public final class Feeder implements Allocator {
 
     @Override
     public long getIdleUntilMillis() {
-        boolean busy = curtailer.isActive() || releaser.isRetryDue() || !book.urgentRows.isEmpty();
+        boolean busy = curtailer.isActive()
+                || book.slices.isReportDue()
+                || releaser.isRetryDue()
+                || !book.urgentRows.isEmpty();
         return busy ? 0 : closer.getNextExpiryMillis();
     }
 

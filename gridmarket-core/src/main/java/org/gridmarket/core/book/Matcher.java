@@ -62,6 +62,10 @@ final class Matcher {
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
+            book.prefetchSlot(slot);
+            if (slots.canReturnPolledSlot() && returnShallowSlot(order, slot)) {
+                continue;
+            }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
@@ -79,6 +83,18 @@ final class Matcher {
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
+    /** If a whole fill in {@code slot} would cross a tranche edge, returns the slot to the queue at that fill's mean cost. */
+    private boolean returnShallowSlot(int order, int slot) {
+        long energyWh = Math.min(
+                orders.getUnfilledWh(order),
+                Units.computeEnergyWh(orders.getUsableWatts(order), horizon.getSlotSeconds()));
+        int slippage = book.maker.computeSlippage(Horizon.toRow(slot, orders.getDirection(order)), energyWh);
+        if (slippage > 0) {
+            slots.returnPolledSlot(slippage);
+        }
+        return slippage > 0;
+    }
+
     private boolean needsMore(int order) {
         return orders.getUnfilledWh(order) > 0 && !schedule.isFull();
     }
@@ -88,9 +104,12 @@ final class Matcher {
     }
 
     private long fillSegment(int order, int segment, long maxWh) {
-        book.prefetchSlot(segments.getSlot());
         long maxWatts = computeMaxWatts(order, segment);
-        long energyWh = computeAvailableWh(order, segment, maxWatts, maxWh);
+        long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
+        long energyWh = limitByCost(order, availableWh);
+        if (energyWh < availableWh) {
+            book.slices.requestDepth(getSegmentRow(order), availableWh - energyWh);
+        }
         if (energyWh > 0) {
             int seconds = segments.getSeconds(segment);
             long totalWh = segments.getHeldWh(segment) + energyWh;
@@ -114,7 +133,7 @@ final class Matcher {
             collectSegments(order, slots.pollCheapest());
             // The segments of one slot share its headroom, so only the first is certain.
             if (segments.size() > 0) {
-                long energyWh = computeAvailableWh(order, 0, computeMaxWatts(order, 0), Long.MAX_VALUE);
+                long energyWh = limitByCost(order, computeAvailableWh(0, computeMaxWatts(order, 0), Long.MAX_VALUE));
                 boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
                 limitedWh += limited ? energyWh : 0;
                 unlimitedWh += limited ? 0 : energyWh;
@@ -142,9 +161,12 @@ final class Matcher {
                 segments.getStart(segment), segments.getStart(segment) + segments.getSeconds(segment));
     }
 
-    private long computeAvailableWh(int order, int segment, long maxWatts, long maxWh) {
-        long energyWh = Math.min(
+    private long computeAvailableWh(int segment, long maxWatts, long maxWh) {
+        return Math.min(
                 maxWh, Units.computeEnergyWh(maxWatts, segments.getSeconds(segment)) - segments.getHeldWh(segment));
+    }
+
+    private long limitByCost(int order, long energyWh) {
         return energyWh <= 0
                 ? 0
                 : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));

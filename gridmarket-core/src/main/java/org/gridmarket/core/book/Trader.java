@@ -1,7 +1,5 @@
 package org.gridmarket.core.book;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.network.Direction;
@@ -11,7 +9,6 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
-import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +142,7 @@ final class Trader {
         Direction direction = orders.getDirection(order);
         int energyWh = computeChangeWh(fill, newWatts);
         int importWh = direction.getSign() * energyWh;
-        long[] rentsBefore = book.workspace.output.acceptsPostings() ? book.ledger.copyRents(slot) : null;
+        long[] oldAccounts = book.beginPosting(slot);
 
         long value = book.maker.trade(slot, importWh, crossed);
         long amount = switch (kind) {
@@ -154,19 +151,10 @@ final class Trader {
             case CURTAILMENT -> -schedule.prorateAmount(fill, -energyWh);
         };
         book.ledger.postDevice(slot, direction, amount);
-        book.ledger.postRent(slot, book.boundary.getDepth(), amount - value);
-        if (rentsBefore != null) {
-            emitPosting(
-                    order,
-                    slot,
-                    importWh,
-                    book.boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT)),
-                    amount,
-                    rentsBefore,
-                    false);
-        }
+        book.ledger.postReleaseMargin(slot, amount - value);
+        book.emitPosting(slot, oldAccounts, importWh, false);
 
-        updateFill(order, slot, fill, newWatts, kind, amount);
+        updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
     }
 
     /**
@@ -186,15 +174,14 @@ final class Trader {
         long amount =
                 watts > 0 ? Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh) : value;
         long energyAmount = (long) importWh * lot.energyPrice();
-        long[] rentsBefore = book.workspace.output.acceptsPostings() ? book.ledger.copyRents(slot) : null;
+        long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
         book.ledger.postSupply(slot, energyAmount);
         book.ledger.postRent(slot, depth, value - energyAmount);
-        book.ledger.postRent(slot, book.boundary.getDepth(), amount - value);
-        if (rentsBefore != null) {
-            emitPosting(order, slot, importWh, lot.energyPrice(), amount, rentsBefore, true);
-        }
-        updateFill(order, slot, fill, newWatts, watts > 0 ? FillKind.FILL : FillKind.CURTAILMENT, amount);
+        book.ledger.postReleaseMargin(slot, amount - value);
+        book.emitPosting(slot, oldAccounts, importWh, true);
+        updateFill(
+                order, slot, fill, newWatts, watts > 0 ? FillKind.FILL : FillKind.CURTAILMENT, amount, amount - value);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
 
@@ -203,11 +190,19 @@ final class Trader {
     }
 
     /** Records a posted trade of {@code amount} in the event, the schedule and the position. */
-    private void updateFill(int order, int slot, int fill, int newWatts, FillKind kind, long amount) {
+    private void updateFill(
+            int order, int slot, int fill, int newWatts, FillKind kind, long amount, long releaseMargin) {
         int sign = orders.getDirection(order).getSign();
         int watts = newWatts - schedule.getWatts(fill);
         int energyWh = computeChangeWh(fill, newWatts);
-        event.addChange(kind, schedule.getStart(fill), schedule.getEnd(fill), sign * watts, sign * energyWh, amount);
+        event.addChange(
+                kind,
+                schedule.getStart(fill),
+                schedule.getEnd(fill),
+                sign * watts,
+                sign * energyWh,
+                amount,
+                releaseMargin);
         orders.addFilledWh(order, energyWh);
         boolean givesRelief = schedule.givesRelief(fill);
         int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
@@ -220,23 +215,6 @@ final class Trader {
         if (watts < 0) {
             wakeSiblings(order, slot);
         }
-    }
-
-    private void emitPosting(
-            int order, int slot, int importWh, int energyPrice, long amount, long[] rentsBefore, boolean relief) {
-        long[] rents = book.ledger.copyRents(slot);
-        List<Long> rentByDepth = IntStream.range(0, rents.length)
-                .mapToObj(depth -> rents[depth] - rentsBefore[depth])
-                .toList();
-        book.workspace.output.onPosting(new Posting(
-                book.feederId,
-                horizon.getStartMillis(slot),
-                orders.getSide(order),
-                importWh,
-                energyPrice,
-                amount,
-                rentByDepth,
-                relief));
     }
 
     private void movePosition(int order, int slot, int watts, boolean givesRelief) {

@@ -22,6 +22,7 @@ import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.supply.SliceBalancer;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
     private final ReliefRouter relief;
+    private final SliceBalancer slices;
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
 
@@ -60,6 +62,7 @@ public final class Clearing implements Allocator {
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
+        slices = new SliceBalancer(boundary);
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
@@ -75,6 +78,7 @@ public final class Clearing implements Allocator {
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
+        slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         escrow = new Escrow(boundary, children);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
@@ -140,6 +144,9 @@ public final class Clearing implements Allocator {
 
         headerChanged = true;
         forecastChanged |= update.hasForecast();
+        if (update.hasSliceReport()) {
+            slices.recordChildReport();
+        }
     }
 
     /** Replaces a row of one child in the sums, and schedules the work that the difference needs. */
@@ -203,6 +210,17 @@ public final class Clearing implements Allocator {
         schedule.requestClearing(row);
     }
 
+    /** Returns whether every child is reachable and no round is open in the current slot. */
+    public boolean canBalanceSlices() {
+        return listUnreachableChildIds().isEmpty()
+                && !boundary.getLink().getSliceSignal().round().isPreparing(horizon.toEpochSlot(0));
+    }
+
+    @Override
+    public void applySupply(Boundary.PriceListener listener) {
+        slices.applySignal(listener);
+    }
+
     @Override
     public void review() {
         for (int row = 0; row < horizon.getRowCount(); row++) {
@@ -224,6 +242,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public void report() {
+        slices.report();
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             if (deadlocks.affectsOppositeRow(row)) {
                 invalidate(row);
@@ -278,7 +297,7 @@ public final class Clearing implements Allocator {
         for (Child child : children) {
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
-            child.getLink().forwardPrices(boundary.getLink());
+            child.getLink().setCurves(boundary.getLink().getCurves());
             child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }
@@ -291,7 +310,9 @@ public final class Clearing implements Allocator {
                 return 0;
             }
         }
-        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged ? Long.MAX_VALUE : 0;
+        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged && !slices.isReportDue()
+                ? Long.MAX_VALUE
+                : 0;
     }
 
     @Override
@@ -321,6 +342,7 @@ public final class Clearing implements Allocator {
             codec.transfer(new long[0]);
         }
 
+        slices.transfer(codec);
         codec.transferBits(rowsToReport);
         schedule.transfer(codec);
         headerChanged = codec.transfer(headerChanged);

@@ -2,6 +2,7 @@ package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
 import java.util.Map;
+import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;

@@ -1,6 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
+import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -157,6 +158,9 @@ final class Market {
     void closeEndedSlots() {
         saveForSnapshot();
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
+            if (allocator instanceof Clearing clearing && !clearing.canBalanceSlices()) {
+                context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
+            }
             allocator.closeSlot();
             boundary.closeSlot();
             quotes.closeSlot();
@@ -227,7 +231,9 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
-        allocator.invalidateAll(boundary.receive(update, this::applyPriceChange));
+        BitSet changedRows = boundary.receive(update);
+        allocator.applySupply(this::applyPriceChange);
+        allocator.invalidateAll(changedRows);
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
         }
@@ -238,7 +244,9 @@ final class Market {
 
     /** Unless the operator's caps cut a rent, all prices of the slot move with the energy price and nothing else changes. */
     private void applyPriceChange(int slot, int oldPrice, int newPrice) {
-        if (RentLadder.isCapped(context.rules, oldPrice) || RentLadder.isCapped(context.rules, newPrice)) {
+        if (oldPrice == Boundary.NO_PRICE
+                || RentLadder.isCapped(context.rules, oldPrice)
+                || RentLadder.isCapped(context.rules, newPrice)) {
             allocator.invalidate(Horizon.toRow(slot, Direction.IMPORT));
             allocator.invalidate(Horizon.toRow(slot, Direction.EXPORT));
         } else {

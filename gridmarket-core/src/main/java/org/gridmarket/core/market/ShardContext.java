@@ -14,8 +14,8 @@ final class ShardContext {
     final ShardClock clock = new ShardClock();
     final Rules rules = new Rules();
     final Workspace workspace;
+    final ShardOutput output;
 
-    private final ShardOutput output;
     /** The markets with relief work. It is empty between inputs. */
     private final ObjectLinkedOpenHashSet<Market> reliefQueue = new ObjectLinkedOpenHashSet<>();
 

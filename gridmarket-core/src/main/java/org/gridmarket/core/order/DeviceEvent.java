@@ -64,4 +64,9 @@ public interface DeviceEvent {
     int getChangeEnergyWh(int index);
 
     long getChangeAmount(int index);
+
+    /** Returns the part of the amount that the feeder keeps because the change reverses a fill of the same home. */
+    default long getChangeReleaseMargin(int index) {
+        return 0;
+    }
 }

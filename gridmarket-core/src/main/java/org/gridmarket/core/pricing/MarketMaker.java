@@ -1,5 +1,7 @@
 package org.gridmarket.core.pricing;
 
+import java.util.Collections;
+import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
@@ -7,6 +9,8 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Table;
+import org.gridmarket.core.supply.EnergyPricer;
+import org.gridmarket.core.supply.FeederSlices;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -23,8 +27,10 @@ public final class MarketMaker {
     private final Horizon horizon;
     private final Ledger ledger;
     private final Table rows;
+    private final EnergyPricer energy;
 
-    public MarketMaker(Boundary boundary, Ledger ledger) {
+    public MarketMaker(Boundary boundary, Ledger ledger, FeederSlices slices) {
+        energy = new EnergyPricer(boundary, ledger, slices);
         this.boundary = boundary;
         this.ledger = ledger;
         horizon = boundary.getHorizon();
@@ -73,8 +79,14 @@ public final class MarketMaker {
     public int computeCost(int row, long tradedWh) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long netWh = rows.get(row, Row.NET_WH) + tradedWh;
-        return computeCostAtLevel(row, findLevel(row, netWh))
+        return Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh)
+                + computeRent(row, findLevel(row, netWh))
                 - computeRent(oppositeRow, findLevel(oppositeRow, -netWh - 1));
+    }
+
+    /** Returns by how much the mean energy cost of {@code energyWh} in {@code row} exceeds that of its first Wh. */
+    public int computeSlippage(int row, long energyWh) {
+        return energy.computeSlippage(row, energyWh);
     }
 
     /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
@@ -124,11 +136,13 @@ public final class MarketMaker {
      */
     public long trade(int slot, int importWh, boolean crossed) {
         int importRow = Horizon.toRow(slot, Direction.IMPORT);
-        long energyAmount = (long) importWh * boundary.getEnergyPrice(importRow);
-        ledger.postSupply(slot, energyAmount);
-        return energyAmount
-                + chargeRent(importRow, importWh, crossed)
+        long rent = chargeRent(importRow, importWh, crossed)
                 + chargeRent(Horizon.toOppositeRow(importRow), -importWh, crossed);
+        return rent + energy.trade(slot, importWh, crossed);
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, energy);
     }
 
     private long chargeRent(int row, int energyWh, boolean crossed) {
@@ -139,7 +153,6 @@ public final class MarketMaker {
         long netWh = rows.get(row, Row.NET_WH);
         long ownAmount =
                 crossed ? 0 : computeCumulativeOwnRent(row, netWh + energyWh) - computeCumulativeOwnRent(row, netWh);
-        rows.add(row, Row.NET_WH, energyWh);
         ledger.postRent(slot, boundary.getBindingDepth(row), boundaryAmount);
 
         ledger.postRent(slot, boundary.getDepth(), ownAmount);

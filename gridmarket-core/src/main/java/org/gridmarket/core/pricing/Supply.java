@@ -1,7 +1,7 @@
 package org.gridmarket.core.pricing;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,9 +9,10 @@ import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -37,47 +38,41 @@ public final class Supply {
         slots.forEach(slot -> tranchesByStartMillis.put(slot.startMillis(), slot.tranches()));
     }
 
-    /** Sets the boundary of every published slot from the root's own summary. */
+    /** Opens and bounds every published slot, and sets the supply curves. */
     public void updateBoundary(Allocator allocator, Boundary.PriceListener listener) {
-        if (tranchesByStartMillis.isEmpty()) {
+        if (!boundary.isRoot()) {
             return;
         }
         tranchesByStartMillis.headMap(horizon.getStartMillis(0)).clear();
         BitSet changedRows = new BitSet();
-        int[] prices = new int[horizon.getSlotCount()];
-        Arrays.fill(prices, Boundary.NO_PRICE);
-        tranchesByStartMillis.headMap(horizon.getStartMillis(prices.length)).forEach((startMillis, tranches) -> {
-            int slot = horizon.getSlot(startMillis / 1000);
-            int importRow = Horizon.toRow(slot, Direction.IMPORT);
-            int exportRow = Horizon.toOppositeRow(importRow);
-            long baseWatts = boundary.getCapacity().getBaseWatts(importRow);
-            prices[slot] = findMarginalPrice(tranches, baseWatts + getMeanWatts(importRow) - getMeanWatts(exportRow));
-            long flexibleWatts = -baseWatts;
-            for (Tranche tranche : tranches) {
-                flexibleWatts += tranche.quantityWatts();
+        int[] firstTranches = new int[horizon.getSlotCount() + 1];
+        IntArrayList prices = new IntArrayList();
+        IntArrayList upperEdgesWh = new IntArrayList();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            List<Tranche> tranches = tranchesByStartMillis.get(horizon.getStartMillis(slot));
+            if (tranches != null) {
+                int importRow = Horizon.toRow(slot, Direction.IMPORT);
+                int exportRow = Horizon.toOppositeRow(importRow);
+                long flexibleWatts = -boundary.getCapacity().getBaseWatts(importRow);
+                for (Tranche tranche : tranches) {
+                    flexibleWatts += tranche.quantityWatts();
+                    prices.add(tranche.price());
+                    upperEdgesWh.add(
+                            IntegerMath.saturate(Units.computeEnergyWh(flexibleWatts, horizon.getSlotSeconds())));
+                }
+                changedRows.set(importRow, boundary.setSupply(importRow, (int)
+                        IntegerMath.clamp(flexibleWatts, 0, Limits.MAX_FLEXIBLE_WATTS)));
+                changedRows.set(exportRow, boundary.setSupply(exportRow, Limits.MAX_FLEXIBLE_WATTS));
             }
-            changedRows.set(importRow, boundary.setSupply(importRow, (int)
-                    IntegerMath.clamp(flexibleWatts, 0, Limits.MAX_FLEXIBLE_WATTS)));
-            changedRows.set(exportRow, boundary.setSupply(exportRow, Limits.MAX_FLEXIBLE_WATTS));
-        });
-        boundary.setPrices(prices, listener);
-        allocator.invalidateAll(changedRows);
-    }
-
-    private long getMeanWatts(int row) {
-        return boundary.getLink().getOutgoing(row, Summary.MEAN_WATTS);
-    }
-
-    /** Returns the price of the tranche that supplies the next watt: the cheapest under net export, and at most the last. */
-    private static int findMarginalPrice(List<Tranche> tranches, long loadWatts) {
-        long coveredWatts = 0;
-        for (Tranche tranche : tranches) {
-            coveredWatts += tranche.quantityWatts();
-            if (loadWatts < coveredWatts) {
-                return tranche.price();
-            }
+            firstTranches[slot + 1] = prices.size();
         }
-        return tranches.get(tranches.size() - 1).price();
+        SupplyCurves curves =
+                new SupplyCurves(horizon.toEpochSlot(0), firstTranches, prices.toIntArray(), upperEdgesWh.toIntArray());
+        if (!curves.isEqualTo(boundary.getLink().getCurves())) {
+            boundary.getLink().setCurves(curves);
+        }
+        allocator.applySupply(listener);
+        allocator.invalidateAll(changedRows);
     }
 
     public void transfer(Codec codec) {

@@ -101,12 +101,25 @@ public final class Ledger {
         totals[account] += amount;
     }
 
-    /** Returns the slot's rent accounts by depth, without their carries. The difference across one trade is exact. */
-    public long[] copyRents(int slot) {
-        return Arrays.copyOfRange(copyAccounts(slot), RENT_BY_DEPTH, releaseMarginAccount);
+    /** Returns what has been posted to {@code slot} since {@link #copyAccounts} returned {@code oldAccounts}. */
+    public Posting createPosting(int slot, long[] oldAccounts, int importWh, boolean relief) {
+        long[] changes = copyAccounts(slot);
+        Arrays.setAll(changes, account -> changes[account] - oldAccounts[account]);
+        return new Posting(
+                pathIds.get(feederDepth),
+                horizon.getStartMillis(slot),
+                importWh,
+                changes[CHARGED] - changes[PAID_TO_DEVICES],
+                changes[PAID_TO_SUPPLY],
+                Arrays.stream(changes, RENT_BY_DEPTH, releaseMarginAccount)
+                        .boxed()
+                        .toList(),
+                changes[supplySpreadAccount],
+                relief);
     }
 
-    private long[] copyAccounts(int slot) {
+    /** Returns the slot's accounts without their carries. The difference across one trade is exact. */
+    public long[] copyAccounts(int slot) {
         long[] accounts = new long[accountCount];
         Arrays.setAll(accounts, account -> openSlots.getLong(slot, account * 2));
         return accounts;
@@ -115,31 +128,37 @@ public final class Ledger {
     /** Writes the totals of all slots so far to the summary, with the rent of all markets together. */
     public void report(Link link) {
         for (int account = 0; account < RENT_BY_DEPTH; account++) {
-            reportSum(link, account, account + 1);
+            reportSum(link, account, account, account + 1);
         }
-        reportSum(link, RENT_BY_DEPTH, releaseMarginAccount);
+        reportSum(link, RENT_BY_DEPTH, RENT_BY_DEPTH, releaseMarginAccount);
+        reportSum(link, RENT_BY_DEPTH + 1, releaseMarginAccount, releaseMarginAccount + 1);
+        reportSum(link, RENT_BY_DEPTH + 2, supplySpreadAccount, supplySpreadAccount + 1);
     }
 
-    private void reportSum(Link link, int firstAccount, int endAccount) {
+    /** Returns the header field of the component of {@link Money} at {@code index}. */
+    private static int toHeaderField(int index) {
+        return index <= RENT_BY_DEPTH
+                ? Summary.Header.MONEY + 2 * index
+                : Summary.Header.RENT_PARTS + 2 * (index - RENT_BY_DEPTH - 1);
+    }
+
+    private void reportSum(Link link, int index, int firstAccount, int endAccount) {
         long high = 0;
         long low = 0;
         for (int account = firstAccount; account < endAccount; account++) {
             high += (totalCarries[account] << Integer.SIZE) + (totals[account] >> Integer.SIZE);
             low += Integer.toUnsignedLong((int) totals[account]);
         }
-        link.setOutgoingHeader(Summary.Header.MONEY + 2 * firstAccount, high);
-        link.setOutgoingHeader(Summary.Header.MONEY + 2 * firstAccount + 1, low);
+        link.setOutgoingHeader(toHeaderField(index), high);
+        link.setOutgoingHeader(toHeaderField(index) + 1, low);
     }
 
     /** Returns the totals in the summary that a feeder or any ancestor sends on {@code link}. */
     public static Money readReportedTotals(Link link) {
         return toMoney(
-                account -> account > RENT_BY_DEPTH
-                        ? BigInteger.ZERO
-                        : BigInteger.valueOf(link.getOutgoingHeader(Summary.Header.MONEY + 2 * account))
-                                .shiftLeft(Integer.SIZE)
-                                .add(BigInteger.valueOf(
-                                        link.getOutgoingHeader(Summary.Header.MONEY + 2 * account + 1))),
+                index -> BigInteger.valueOf(link.getOutgoingHeader(toHeaderField(index)))
+                        .shiftLeft(Integer.SIZE)
+                        .add(BigInteger.valueOf(link.getOutgoingHeader(toHeaderField(index) + 1))),
                 RENT_BY_DEPTH);
     }
 

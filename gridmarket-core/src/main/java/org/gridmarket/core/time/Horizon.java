@@ -94,6 +94,11 @@ public final class Horizon {
         return startSecond + (long) slot * slotSeconds;
     }
 
+    /** Returns the number of slots from the epoch to {@code slot}, which is the same in every market. */
+    public long toEpochSlot(int slot) {
+        return startSecond / slotSeconds + slot;
+    }
+
     public long getStartMillis(int slot) {
         return getStartSecond(slot) * 1000;
     }

@@ -92,11 +92,11 @@ class PlantedFaultTest implements ShardOutput {
         postingFault = posting -> new Posting(
                 posting.feederId(),
                 posting.slotStartMillis(),
-                posting.side(),
                 posting.energyWh(),
-                posting.energyPrice(),
                 posting.deviceAmount(),
+                posting.supplyAmount(),
                 List.of(posting.rentByDepth().get(0) + 1, posting.rentByDepth().get(1) - 1),
+                posting.supplySpread(),
                 posting.relief());
         assertThat(listFailedChecks()).containsExactly(Check.MONEY);
     }

@@ -47,7 +47,7 @@ class CrossingTest {
         placeOrder(feeder, "buyer", Side.BUY, OrderTerms.NO_LIMIT_PRICE);
         placeOrder(feeder, "limited-seller", Side.SELL, -28);
 
-        boundary.setPrices(new int[] {ENERGY_PRICE}, (slot, oldPrice, newPrice) -> {});
+        boundary.setEnergyPrices(0, ENERGY_PRICE, ENERGY_PRICE, Boundary.PriceListener.NONE);
         for (Direction direction : List.of(Direction.IMPORT, Direction.EXPORT)) {
             boundary.setSupply(Horizon.toRow(0, direction), 0);
             feeder.invalidate(Horizon.toRow(0, direction));

@@ -1,8 +1,13 @@
 package org.gridmarket.shard.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.audit.Violations;
 
 /** Checks the market's promises on a stopped cluster's logs. */
@@ -15,20 +20,32 @@ public final class Audit {
         Violations violations = new Violations();
         FlowMerger merger =
                 new FlowMerger(shards.stream().map(StoredShard::shardId).toList(), violations);
+        Map<Integer, SupplyAudit> supplyAudits =
+                shards.stream().collect(Collectors.toMap(StoredShard::shardId, shard -> new SupplyAudit()));
         try (var tasks = new ShardTasks<>(
-                shards, shards.size(), shard -> checkShard(shard, violations, merger.getInput(shard.shardId())))) {
+                shards,
+                shards.size(),
+                shard -> checkShard(
+                        shard,
+                        violations,
+                        merger.getInput(shard.shardId()),
+                        requireNonNull(supplyAudits.get(shard.shardId()))))) {
             long checkedFromMillis = merger.mergeAll();
             AuditReport.Totals totals = tasks.awaitResults().stream()
                     .reduce(AuditReport.Totals::plus)
                     .orElseThrow();
+            SupplyAudit supply = new SupplyAudit();
+            supplyAudits.values().forEach(supply::addAll);
+            supply.check(checkedFromMillis, violations);
             return new AuditReport(shards.size(), totals, checkedFromMillis, violations);
         }
     }
 
-    private static AuditReport.Totals checkShard(StoredShard shard, Violations violations, FlowMerger.Input flowInput)
+    private static AuditReport.Totals checkShard(
+            StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply)
             throws IOException {
         try {
-            return new ShardAudit(shard, violations, flowInput).run();
+            return new ShardAudit(shard, violations, flowInput, supply).run();
         } finally {
             flowInput.end();
         }

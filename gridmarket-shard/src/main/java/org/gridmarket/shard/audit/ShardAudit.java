@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.MoneyAudit;
+import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -40,16 +41,19 @@ final class ShardAudit implements StoredShard.Visitor {
     private final FlowMerger.Input flowInput;
     private final EventAudit events;
     private final MoneyAudit money;
+    private final SupplyAudit supply;
     private final StampAudit stamps;
     private final List<HistoryComparison> histories;
     private final Set<String> changedMarketIds = new HashSet<>();
     private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
     private FlowStep step = new FlowStep();
     private long entryCount;
+    private long marketMillis;
     private long quoteVersion;
     private long expectedDecisionCount;
 
-    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput) {
+    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply) {
+        this.supply = supply;
         this.shard = shard;
         this.violations = violations;
         this.flowInput = flowInput;
@@ -67,7 +71,9 @@ final class ShardAudit implements StoredShard.Visitor {
 
         try {
             ShardView finalView = shard.replay(this);
-            money.compare(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+            List<SettlementRow> openRows = finalView.listOpenSettlement(0, Long.MAX_VALUE);
+            money.compare(openRows);
+            openRows.forEach(supply::acceptOpenSlot);
             histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
         } finally {
             for (HistoryComparison history : histories) {
@@ -108,12 +114,14 @@ final class ShardAudit implements StoredShard.Visitor {
 
     @Override
     public void onStamp(long term, LogEntry entry) {
+        marketMillis = entry.getMarketMillis();
         stamps.acceptEntry(term, entry, quoteVersion);
     }
 
     @Override
     public void onOperation(Operation operation) {
         money.apply(operation);
+        supply.apply(operation, marketMillis);
         if (!(operation instanceof Operation.EnrolDevices)) {
             step.operations.add(operation);
         }
@@ -139,6 +147,7 @@ final class ShardAudit implements StoredShard.Visitor {
         events.accept(event);
         stamps.acceptEvent(event);
         money.accept(event);
+        supply.accept(event);
         step.addChanges(event);
     }
 
@@ -164,7 +173,10 @@ final class ShardAudit implements StoredShard.Visitor {
         }
         if (move.getDestinationShardId() == shard.shardId()) {
             stamps.acceptImport(record.getQuoteVersion());
-            record.getPathsList().forEach(path -> money.addPath(path.getMarketIdsList()));
+            record.getPathsList().forEach(path -> {
+                money.addPath(path.getMarketIdsList());
+                supply.addPath(path.getMarketIdsList());
+            });
             changedMarketIds.addAll(move.getMarketIdsList());
         }
         step.moves.add(new MoveAudit.Step(
@@ -175,6 +187,12 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onSettled(SettlementRow row) {
         money.accept(row);
+        supply.accept(row);
+    }
+
+    @Override
+    public void onUnbalancedSlot(String marketId, long slotStartMillis) {
+        supply.acceptUnbalancedSlot(marketId, slotStartMillis);
     }
 
     @Override
@@ -226,9 +244,9 @@ final class ShardAudit implements StoredShard.Visitor {
         }
     }
 
-    private void finishStep(long index, long marketMillis) {
+    private void finishStep(long index, long stepMillis) {
         step.index = index;
-        step.marketMillis = marketMillis;
+        step.marketMillis = stepMillis;
         flowInput.add(step);
         step = new FlowStep();
     }
@@ -260,6 +278,7 @@ final class ShardAudit implements StoredShard.Visitor {
         @Override
         public void onEvent(DeviceEvent event) {
             events.accept(event);
+            supply.accept(event);
             step.addChanges(event);
             if (step.getChangeCount() >= MAX_CHANGES_PER_PREFIX_STEP) {
                 finishStep(index, 0);

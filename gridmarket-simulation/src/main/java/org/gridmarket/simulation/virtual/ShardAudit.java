@@ -8,6 +8,7 @@ import java.util.Set;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.audit.MoneyAudit;
+import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardQueries;
@@ -15,22 +16,26 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 
-/** Feeds one simulated shard to the audits of events, flows and money. */
+/** Feeds one simulated shard to the audits of events, flows, money and supply cost. */
 final class ShardAudit {
     private final EventAudit events;
     private final FlowAudit flows;
     private final MoneyAudit money;
+    private final SupplyAudit supply = new SupplyAudit();
+    private final Violations violations;
     private final Set<String> pendingMarketIds = new LinkedHashSet<>();
 
     ShardAudit(Violations violations) {
+        this.violations = violations;
         events = new EventAudit(violations);
         flows = new FlowAudit(violations);
         money = new MoneyAudit(violations);
     }
 
-    void addOperation(Operation operation) {
+    void addOperation(Operation operation, long marketMillis) {
         flows.apply(operation);
         money.apply(operation);
+        supply.apply(operation, marketMillis);
         if (operation instanceof Operation.SetLimit limit) {
             pendingMarketIds.add(limit.marketId());
         }
@@ -40,6 +45,7 @@ final class ShardAudit {
         events.accept(event);
         flows.accept(event);
         money.accept(event);
+        supply.accept(event);
     }
 
     void addPosting(Posting posting) {
@@ -48,6 +54,7 @@ final class ShardAudit {
 
     void addSettlement(SettlementRow row) {
         money.accept(row);
+        supply.accept(row);
     }
 
     /** Checks the flows after a tick or a command. */
@@ -71,5 +78,6 @@ final class ShardAudit {
     void finish() {
         flows.finish();
         money.compare(List.of());
+        supply.check(0, violations);
     }
 }

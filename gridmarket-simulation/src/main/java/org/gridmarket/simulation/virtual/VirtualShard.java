@@ -51,7 +51,7 @@ final class VirtualShard {
         markets.apply(operation);
         statistics.addOperation(operation);
         if (audit != null) {
-            audit.addOperation(operation);
+            audit.addOperation(operation, markets.getQueries().getMarketMillis());
         }
     }
 

@@ -1,16 +1,14 @@
-package org.gridmarket.core.clearing;
-
-import org.gridmarket.core.IntegerMath;
+package org.gridmarket.core;
 
 /** Divides an integer total between claimants, exactly. */
-final class Apportionment {
+public final class Apportionment {
     private Apportionment() {}
 
     /**
      * Raises every element of {@code low} by the same fraction of its distance to {@code high}, so that the elements sum
      * to {@code total}, or to the nearer end if {@code total} lies outside the two sums.
      */
-    static void interpolate(long[] low, long[] high, long total) {
+    public static void interpolate(long[] low, long[] high, long total) {
         long remainingSpan = 0;
         long remainingExtra = total;
         for (int index = 0; index < low.length; index++) {

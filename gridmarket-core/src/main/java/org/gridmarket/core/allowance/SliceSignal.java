@@ -1,0 +1,27 @@
+package org.gridmarket.core.allowance;
+
+import org.gridmarket.core.state.Codec;
+
+/**
+ * What a parent tells a child about its slice of the {@link SupplyCurves}.
+ *
+ * @param share the child's part of {@link SupplyCurves#WHOLE_SHARE}
+ * @param transferredWh the total load that committed rounds have moved from the child's slice to other slices
+ */
+public record SliceSignal(int share, BalancingRound round, SlotValues transferredWh) {
+    public static final SliceSignal NONE = new SliceSignal(0, BalancingRound.NONE, SlotValues.ZEROS);
+
+    /** The signal that a root starts from. */
+    public static final SliceSignal WHOLE =
+            new SliceSignal(SupplyCurves.WHOLE_SHARE, BalancingRound.NONE, SlotValues.ZEROS);
+
+    public SliceSignal withRound(BalancingRound newRound) {
+        return new SliceSignal(share, newRound, transferredWh);
+    }
+
+    public SliceSignal transfer(Codec codec) {
+        SliceSignal result =
+                new SliceSignal(codec.transfer(share), round.transfer(codec), transferredWh.transfer(codec));
+        return codec.isReading() ? result : this;
+    }
+}

@@ -1,0 +1,27 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.supply.FeederSlices;
+
+/** Applies the results of a balancing round to a feeder's accounts and queue. */
+final class BalancingHandler implements FeederSlices.Listener {
+    private final Book book;
+
+    BalancingHandler(Book book) {
+        this.book = book;
+    }
+
+    @Override
+    public void onSupplyCostReduced(int slot, long amount) {
+        long[] oldAccounts = book.beginPosting(slot);
+        book.ledger.postSupply(slot, -amount);
+        book.ledger.postSupplySpread(slot, amount);
+        book.emitPosting(slot, oldAccounts, 0, false);
+        // The totals in the summary follow the next scan.
+        book.curveTimer.request(Urgency.ROUTINE);
+    }
+
+    @Override
+    public void onDepthGranted(int slot) {
+        book.offers.markImproved(slot, slot + 1, Urgency.PROMPT);
+    }
+}

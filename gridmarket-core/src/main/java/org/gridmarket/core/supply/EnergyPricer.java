@@ -1,0 +1,77 @@
+package org.gridmarket.core.supply;
+
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/** Prices a feeder's trades on its slices. A trade within {@link Row#FLAT_LIMIT_WH} reads nothing but its rows. */
+public final class EnergyPricer {
+    private final Boundary boundary;
+    private final Table rows;
+    private final Ledger ledger;
+    private final FeederSlices slices;
+
+    public EnergyPricer(Boundary boundary, Ledger ledger, FeederSlices slices) {
+        this.boundary = boundary;
+        this.ledger = ledger;
+        this.slices = slices;
+        rows = boundary.getRows();
+    }
+
+    /** Returns the price of one Wh in the row's direction after {@code tradedWh} more. */
+    public int computePrice(int row, long tradedWh) {
+        int slot = Horizon.toSlot(row);
+        if (tradedWh == 0 || isFlat(row, tradedWh)) {
+            return boundary.getEnergyPrice(row);
+        }
+        Direction direction = Horizon.toDirection(row);
+        SupplySlice slice = slices.getSlice(slot);
+        long netWh = slices.getNetWh(slot) + direction.getSign() * tradedWh;
+        return slice.curves().getPrice(slice.findTranche(netWh, direction == Direction.IMPORT));
+    }
+
+    public int computeSlippage(int row, long energyWh) {
+        if (energyWh == 0 || isFlat(row, energyWh)) {
+            return 0;
+        }
+        int slot = Horizon.toSlot(row);
+        int sign = Horizon.toDirection(row).getSign();
+        long amount = slices.getSlice(slot).computeDeviceAmount(slices.getNetWh(slot), sign * energyWh);
+        return (int) (amount / energyWh) - sign * boundary.getEnergyPrice(row);
+    }
+
+    private boolean isFlat(int row, long energyWh) {
+        return rows.get(row, Row.NET_WH) + energyWh < rows.get(row, Row.FLAT_LIMIT_WH)
+                || !slices.hasEdges(Horizon.toSlot(row));
+    }
+
+    /**
+     * Moves the slot's net import by {@code importWh}, posts the energy, and returns its amount. A trade that is {@code
+     * crossed} with its opposite has the import price and does not move it.
+     */
+    public long trade(int slot, int importWh, boolean crossed) {
+        int row = Horizon.toRow(slot, importWh >= 0 || crossed ? Direction.IMPORT : Direction.EXPORT);
+        if (crossed || isFlat(row, Math.abs(importWh))) {
+            long amount = (long) importWh * boundary.getEnergyPrice(row);
+            ledger.postSupply(slot, amount);
+            addNetImport(slot, importWh);
+            return amount;
+        }
+        SupplySlice slice = slices.getSlice(slot);
+        long amount = slice.computeDeviceAmount(slices.getNetWh(slot), importWh);
+        long supplyAmount = slice.computeSupplyAmount(slices.getNetWh(slot), importWh);
+        ledger.postSupply(slot, supplyAmount);
+        ledger.postSupplySpread(slot, amount - supplyAmount);
+        addNetImport(slot, importWh);
+        slices.recordTrade(slot);
+        return amount;
+    }
+
+    private void addNetImport(int slot, int importWh) {
+        rows.add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
+        rows.add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);
+    }
+}

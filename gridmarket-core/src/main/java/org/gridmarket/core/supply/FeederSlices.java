@@ -1,0 +1,331 @@
+package org.gridmarket.core.supply;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.BalancingRound;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.SliceReport;
+import org.gridmarket.core.allowance.SliceSignal;
+import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Bits;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/** A feeder's slices of all slots, and its part in the balancing rounds. It keeps the energy prices of the rows current. */
+public final class FeederSlices {
+    /** Receives the effects of a balancing round on the feeder's book. */
+    public interface Listener {
+        /** The supplier has been paid {@code amount} more than the slot's load now costs. */
+        void onSupplyCostReduced(int slot, long amount);
+
+        /** The depth that an order requested in {@code slot} has arrived. */
+        void onDepthGranted(int slot);
+    }
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Table rows;
+    private final Link link;
+    private final Listener listener;
+
+    /** The link's curves and signal as last applied. They differ from the link's only inside {@link #applySignal}. */
+    private SupplyCurves curves;
+
+    private SliceSignal signal;
+
+    /** The epoch slot from which slots have entered the horizon since they were last priced. */
+    private long unpricedEpochSlot;
+
+    private SlotValues demandsWh = SlotValues.ZEROS;
+    private final BitSet requestedSlots = new BitSet();
+
+    /** The slots that have changed since their last request. Only they request again, so rounds end when trading does. */
+    private final BitSet changedSlots = new BitSet();
+
+    /** The slots whose edges have moved since their last round. No device paid for the gain of their next transfer. */
+    private final BitSet republishedSlots = new BitSet();
+
+    /** The slots whose demand the open round is to meet. */
+    private final BitSet awaitedSlots = new BitSet();
+
+    /** The slots with granted depth that no pass over the queue has seen. */
+    private final BitSet heldSlots = new BitSet();
+
+    private boolean reportDue = true;
+
+    public FeederSlices(Boundary boundary, Listener listener) {
+        this.boundary = boundary;
+        this.listener = listener;
+        horizon = boundary.getHorizon();
+        rows = boundary.getRows();
+        link = boundary.getLink();
+        curves = link.getCurves();
+        signal = link.getSliceSignal();
+    }
+
+    boolean hasEdges(int slot) {
+        return curves.countTranches(horizon.toEpochSlot(slot)) > 1;
+    }
+
+    SupplySlice getSlice(int slot) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        long preparedWh =
+                signal.round().open() ? link.getSliceReport().preparedWh().get(epochSlot) : 0;
+        return SupplySlice.of(curves, epochSlot, signal, preparedWh);
+    }
+
+    long getNetWh(int slot) {
+        return rows.get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
+    }
+
+    /** Updates the slot's prices after a trade beyond its flat limit. The caller refreshes what depends on them. */
+    void recordTrade(int slot) {
+        changedSlots.set(slot);
+        refreshSlot(slot, Boundary.PriceListener.NONE);
+    }
+
+    /** Requests {@code energyWh} more at the present price in the row's direction, from the other feeders' slices. */
+    public void requestDepth(int row, long energyWh) {
+        int slot = Horizon.toSlot(row);
+        if (hasEdges(slot) && !boundary.isRoot()) {
+            long[] values = new long[horizon.getSlotCount()];
+            demandsWh.addTo(values, horizon.toEpochSlot(0));
+            values[slot] =
+                    IntegerMath.saturate(values[slot] + Horizon.toDirection(row).getSign() * energyWh);
+            demandsWh = SlotValues.copyOf(horizon.toEpochSlot(0), values);
+            requestedSlots.set(slot);
+            reportDue = true;
+        }
+    }
+
+    /** Adopts the link's curves and signal. It must follow every change of either. */
+    public void applySignal(Boundary.PriceListener priceListener) {
+        SupplyCurves oldCurves = curves;
+        SliceSignal oldSignal = signal;
+        curves = link.getCurves();
+        signal = link.getSliceSignal();
+        boolean curvesChanged = !curves.isEqualTo(oldCurves);
+        boolean signalChanged = !signal.equals(oldSignal);
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        int firstNewSlot = (int) IntegerMath.clamp(unpricedEpochSlot - firstEpochSlot, 0, horizon.getSlotCount());
+        unpricedEpochSlot = firstEpochSlot + horizon.getSlotCount();
+        if (!curvesChanged && !signalChanged && firstNewSlot == horizon.getSlotCount()) {
+            return;
+        }
+        BitSet grantedSlots = new BitSet();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = firstEpochSlot + slot;
+            if (curvesChanged && !curves.hasSameEdges(oldCurves, epochSlot)) {
+                recordNewEdges(slot, oldCurves);
+            }
+            if (signalChanged && curves.countTranches(epochSlot) > 1 && isAffected(epochSlot, oldSignal)) {
+                grantedSlots.set(slot, applyResult(slot, oldSignal));
+            }
+        }
+        reportDue |= signal.share() != oldSignal.share();
+        if (signal.round().open() && !signal.round().equals(oldSignal.round())) {
+            prepare();
+        }
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = firstEpochSlot + slot;
+            if (curves.countTranches(epochSlot) > 0
+                    && (curvesChanged || slot >= firstNewSlot || (signalChanged && isAffected(epochSlot, oldSignal)))) {
+                refreshSlot(slot, priceListener);
+            }
+        }
+        for (int slot = grantedSlots.nextSetBit(0); slot >= 0; slot = grantedSlots.nextSetBit(slot + 1)) {
+            listener.onDepthGranted(slot);
+        }
+    }
+
+    private void recordNewEdges(int slot, SupplyCurves oldCurves) {
+        changedSlots.set(slot);
+        // A slot from format version 1 has trades but no earlier curve.
+        if (!boundary.isRoot()
+                && hasEdges(slot)
+                && (oldCurves.countTranches(horizon.toEpochSlot(slot)) > 0 || getNetWh(slot) != 0)) {
+            republishedSlots.set(slot);
+            requestedSlots.set(slot);
+            reportDue = true;
+        }
+    }
+
+    private boolean isAffected(long epochSlot, SliceSignal oldSignal) {
+        return signal.share() != oldSignal.share()
+                || oldSignal.round().isPreparing(epochSlot)
+                || signal.round().isPreparing(epochSlot)
+                || signal.round().getLevelWh(epochSlot) != oldSignal.round().getLevelWh(epochSlot)
+                || signal.transferredWh().get(epochSlot)
+                        != oldSignal.transferredWh().get(epochSlot);
+    }
+
+    /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */
+    private boolean applyResult(int slot, SliceSignal oldSignal) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        SupplySlice before = SupplySlice.of(curves, epochSlot, oldSignal, 0);
+        SupplySlice after = SupplySlice.of(curves, epochSlot, signal, 0);
+        long transferWh = after.transferredWh() - before.transferredWh();
+        long loadWh = getNetWh(slot) - after.transferredWh();
+        long gain = before.computeTransferGain(getNetWh(slot), transferWh);
+        if (after.share() != before.share()) {
+            gain += curves.computeCost(epochSlot, before.share(), 0, loadWh)
+                    - curves.computeCost(epochSlot, after.share(), 0, loadWh);
+        }
+        if (gain != 0 && !republishedSlots.get(slot)) {
+            listener.onSupplyCostReduced(slot, gain);
+        }
+        if (transferWh != 0 || after.share() != before.share() || after.levelWh() != before.levelWh()) {
+            changedSlots.set(slot);
+        }
+        if (!oldSignal.round().isPreparing(epochSlot) || signal.round().equals(oldSignal.round())) {
+            return false;
+        }
+        republishedSlots.clear(slot);
+        boolean granted = awaitedSlots.get(slot) && transferWh != 0;
+        // Another round would take granted depth back before an order can use it.
+        changedSlots.set(slot, !granted && (changedSlots.get(slot) || awaitedSlots.get(slot)));
+        heldSlots.set(slot, granted);
+        awaitedSlots.clear(slot);
+        return granted;
+    }
+
+    private void prepare() {
+        BalancingRound round = signal.round();
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[] preparedWh = new long[horizon.getSlotCount()];
+        long[] remainingDemandsWh = new long[horizon.getSlotCount()];
+        demandsWh.addTo(remainingDemandsWh, firstEpochSlot);
+        for (int slot = 0; slot < preparedWh.length; slot++) {
+            if (round.isPreparing(firstEpochSlot + slot)) {
+                if (hasEdges(slot)) {
+                    preparedWh[slot] = SupplySlice.of(curves, firstEpochSlot + slot, signal, 0)
+                            .computeBalancingTransferWh(getNetWh(slot), remainingDemandsWh[slot]);
+                }
+                awaitedSlots.set(slot, remainingDemandsWh[slot] != 0);
+                remainingDemandsWh[slot] = 0;
+                requestedSlots.clear(slot);
+            }
+        }
+        demandsWh = SlotValues.copyOf(firstEpochSlot, remainingDemandsWh);
+        sendReport(round.id(), SlotValues.copyOf(firstEpochSlot, preparedWh));
+    }
+
+    /** Sets the slot's prices and flat limits, and requests a round if the slot needs one. */
+    private void refreshSlot(int slot, Boundary.PriceListener priceListener) {
+        SupplySlice slice = getSlice(slot);
+        long netWh = getNetWh(slot);
+        int importTranche = slice.findTranche(netWh, true);
+        int exportTranche = slice.findTranche(netWh, false);
+        long endWh = slice.getEdgeWh(importTranche, true);
+        long startWh = slice.getEdgeWh(exportTranche, false);
+        boolean flat = importTranche == exportTranche;
+        if (!boundary.isRoot()) {
+            long highestWh = slice.computeRequestThresholdWh(true);
+            long lowestWh = slice.computeRequestThresholdWh(false);
+            endWh = Math.min(endWh, highestWh + 1);
+            startWh = Math.max(startWh, lowestWh - 1);
+            if (netWh < lowestWh || netWh > highestWh) {
+                flat = false;
+                requestRound(slot);
+            }
+        }
+        setFlatLimit(Horizon.toRow(slot, Direction.IMPORT), flat, endWh);
+        setFlatLimit(Horizon.toRow(slot, Direction.EXPORT), flat, -startWh);
+        boundary.setEnergyPrices(slot, curves.getPrice(importTranche), curves.getPrice(exportTranche), priceListener);
+    }
+
+    private void setFlatLimit(int row, boolean flat, long netWh) {
+        rows.set(row, Row.FLAT_LIMIT_WH, flat ? IntegerMath.saturate(netWh) : Integer.MIN_VALUE);
+    }
+
+    private void requestRound(int slot) {
+        if (changedSlots.get(slot)
+                && !requestedSlots.get(slot)
+                && !signal.round().isPreparing(horizon.toEpochSlot(slot))) {
+            changedSlots.clear(slot);
+            requestedSlots.set(slot);
+            reportDue = true;
+        }
+    }
+
+    /** Returns the granted depth that a pass over the queue has left unused. */
+    public void returnUnusedDepth() {
+        for (int slot = heldSlots.nextSetBit(0); slot >= 0; slot = heldSlots.nextSetBit(slot + 1)) {
+            requestRoundIfUnbalanced(slot);
+        }
+        heldSlots.clear();
+    }
+
+    /** Requests a round for each slot that its last one left unbalanced, such as after a lost message. */
+    public void review() {
+        for (int slot = 0; slot < horizon.getSlotCount() && !boundary.isRoot(); slot++) {
+            requestRoundIfUnbalanced(slot);
+        }
+    }
+
+    private void requestRoundIfUnbalanced(int slot) {
+        if (hasEdges(slot) && !getSlice(slot).isBalanced(getNetWh(slot))) {
+            changedSlots.set(slot);
+            requestRound(slot);
+        }
+    }
+
+    public boolean isReportDue() {
+        return reportDue && !signal.round().open();
+    }
+
+    public void report() {
+        if (isReportDue()) {
+            sendReport(0, SlotValues.ZEROS);
+        }
+    }
+
+    private void sendReport(long preparedRoundId, SlotValues preparedWh) {
+        reportDue = false;
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        link.setSliceReport(new SliceReport(
+                Math.max(1, boundary.getRatingWatts()),
+                signal.share(),
+                signal.share(),
+                1,
+                preparedRoundId,
+                preparedWh,
+                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getNetWh(slot) : 0),
+                demandsWh,
+                requestedSlots.isEmpty() ? SlotValues.ZEROS : collectValues(slot -> requestedSlots.get(slot) ? 1 : 0)));
+    }
+
+    private SlotValues collectValues(IntToLongFunction valueOfSlot) {
+        long[] values = new long[horizon.getSlotCount()];
+        Arrays.setAll(values, valueOfSlot);
+        return SlotValues.copyOf(horizon.toEpochSlot(0), values);
+    }
+
+    public void closeSlot() {
+        listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
+    }
+
+    private List<BitSet> listSlotSets() {
+        return List.of(requestedSlots, changedSlots, republishedSlots, awaitedSlots, heldSlots);
+    }
+
+    /** Must follow the transfer of the boundary. */
+    public void transfer(Codec codec) {
+        curves = link.getCurves();
+        signal = link.getSliceSignal();
+        if (codec.getVersion() > 1) {
+            unpricedEpochSlot = codec.transfer(unpricedEpochSlot);
+            demandsWh = demandsWh.transfer(codec);
+            listSlotSets().forEach(codec::transferBits);
+            reportDue = codec.transfer(reportDue);
+        }
+    }
+}

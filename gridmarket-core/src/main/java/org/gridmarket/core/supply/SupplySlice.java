@@ -1,0 +1,87 @@
+package org.gridmarket.core.supply;
+
+import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.SliceSignal;
+import org.gridmarket.core.allowance.SupplyCurves;
+
+/**
+ * One slot of a feeder's slice, as a function of the feeder's net import. The slot must have supply.
+ *
+ * @param preparedWh the transfer that an open round may commit in whole, in part or not at all
+ */
+record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transferredWh, long preparedWh, int levelWh) {
+    static SupplySlice of(SupplyCurves curves, long epochSlot, SliceSignal signal, long preparedWh) {
+        return new SupplySlice(
+                curves,
+                epochSlot,
+                signal.share(),
+                signal.transferredWh().get(epochSlot),
+                preparedWh,
+                signal.round().getLevelWh(epochSlot));
+    }
+
+    /** Returns the transferred load after the result of the open round that is worst for a trade in that direction. */
+    private long getWorstTransferredWh(boolean importing) {
+        return transferredWh + (importing ? Math.min(0, preparedWh) : Math.max(0, preparedWh));
+    }
+
+    /** Returns the tranche of the next Wh that is imported or exported at {@code netWh}. */
+    int findTranche(long netWh, boolean importing) {
+        return curves.findTranche(epochSlot, share, netWh - getWorstTransferredWh(importing) - (importing ? 0 : 1));
+    }
+
+    /** Returns the net import at which further imports or exports leave {@code tranche}. */
+    long getEdgeWh(int tranche, boolean importing) {
+        return getWorstTransferredWh(importing) + getLoadEdgeWh(tranche, importing);
+    }
+
+    private long getLoadEdgeWh(int tranche, boolean importing) {
+        return importing
+                ? curves.getUpperEdgeWh(epochSlot, share, tranche)
+                : curves.getLowerEdgeWh(epochSlot, share, tranche);
+    }
+
+    /** Returns what a device pays for {@code importWh}. It is never below the supplier's amount. */
+    long computeDeviceAmount(long netWh, long importWh) {
+        long loadWh = netWh - getWorstTransferredWh(importWh > 0);
+        return curves.computeCost(epochSlot, share, loadWh, loadWh + importWh);
+    }
+
+    long computeSupplyAmount(long netWh, long importWh) {
+        return curves.computeCost(epochSlot, share, netWh - transferredWh, netWh - transferredWh + importWh);
+    }
+
+    /** Returns by how much the supply cost falls when {@code energyWh} of load moves to slices at the level's price. */
+    long computeTransferGain(long netWh, long energyWh) {
+        return -computeSupplyAmount(netWh, -energyWh) - energyWh * curves.getPrice(findLevelTranche());
+    }
+
+    int findLevelTranche() {
+        return curves.findTranche(epochSlot, WHOLE_SHARE, levelWh);
+    }
+
+    /** Returns the net import half way from the feeder's share of the level to an edge of the level's tranche. */
+    long computeRequestThresholdWh(boolean importing) {
+        long targetWh = SupplyCurves.scale(levelWh, share);
+        return transferredWh + targetWh + (getLoadEdgeWh(findLevelTranche(), importing) - targetWh) / 2;
+    }
+
+    boolean isBalanced(long netWh) {
+        return netWh >= computeRequestThresholdWh(false) && netWh <= computeRequestThresholdWh(true);
+    }
+
+    /**
+     * Returns the transfer after which {@code demandWh} more import reaches the feeder's share of the level. It ends inside
+     * the level's tranche, so no part of it has a negative gain.
+     */
+    long computeBalancingTransferWh(long netWh, long demandWh) {
+        int tranche = findLevelTranche();
+        long targetWh = IntegerMath.clamp(
+                SupplyCurves.scale(levelWh, share) - demandWh,
+                getLoadEdgeWh(tranche, false),
+                getLoadEdgeWh(tranche, true));
+        return netWh - transferredWh - targetWh;
+    }
+}

@@ -1,0 +1,19 @@
+/**
+ * The depth of the energy price.
+ *
+ * <p>Each feeder trades on its <i>slice</i>: the root's supply curve, scaled to the feeder's share. Its position on the slice
+ * is its <i>load</i>. The shares sum to at most one, the loads sum to the tree's net import, and the cost is convex. So the
+ * feeders together never charge less than the merit-order cost, whichever messages are lost.
+ *
+ * <p>They charge exactly that cost while all loads lie in the same tranche. <i>Balancing rounds</i> keep them there, by moving
+ * load between slices in a two-phase commit:
+ *
+ * <ol>
+ *   <li>A feeder that has used half of the distance to a tranche edge requests a round.
+ *   <li>The root announces its load, the <i>level</i>.
+ *   <li>Each feeder prepares the transfer that would bring it to its share of the level. Until it learns the result, it
+ *       trades at the worse of its prices with and without that transfer, so every result is safe.
+ *   <li>Each parent commits equal amounts in both directions, among the children that have prepared.
+ * </ol>
+ */
+package org.gridmarket.core.supply;

@@ -1,0 +1,179 @@
+package org.gridmarket.core.supply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slot 1 has 4 kWh at the low price. In the tree, each of the two feeders starts with half. */
+class SupplyDepthTest {
+    private static final int LOW_PRICE = 5000;
+    private static final int HIGH_PRICE = 30_000;
+
+    private static TestGrid buildTree(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
+                .assignShards(shardCount)
+                .build();
+        publishSupply(grid, "gsp", 8000);
+        return grid;
+    }
+
+    private static void publishSupply(TestGrid grid, String rootId, long lowPriceWatts) {
+        grid.publishSupply(
+                rootId,
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, lowPriceWatts),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+    }
+
+    private static Money sumSettlement(TestGrid grid) {
+        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
+    }
+
+    @Test
+    void tradeAcrossAnEdgePaysEachTranchesPriceInBothDirections() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        publishSupply(grid, "feeder", 8000);
+        long cost = 4000L * LOW_PRICE + 1000L * HIGH_PRICE;
+
+        assertThat(grid.place("a", buy(5000)).sumAmounts()).isEqualTo(cost);
+        grid.runPriceRounds();
+        assertThat(grid.place("b", sell(5000)).sumAmounts()).isEqualTo(-cost);
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(cost, cost, 0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void limitPriceStopsAtTheSliceAndThenGetsTheRestOfTheTranche(int shardCount) {
+        TestGrid grid = buildTree(shardCount);
+
+        assertThat(grid.place("a", buy(5000).withLimitPrice(6000)).filledWh()).isEqualTo(2000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("a").filledWh()).isBetween(3998L, 4000L);
+        assertThat(grid.listEvents("a")).hasSizeLessThanOrEqualTo(3);
+        assertThat(sumSettlement(grid).charged())
+                .isEqualTo(grid.getLastEvent("a").filledWh() * LOW_PRICE);
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void sellerGetsTheHighPriceOnlyForTheSupplyThatItDisplaces(int shardCount) {
+        TestGrid grid = buildTree(shardCount);
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+
+        grid.place("c", sell(5000).withLimitPrice(HIGH_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("c").filledWh()).isEqualTo(1000);
+    }
+
+    @Test
+    void orderThatNamesAQuoteIsRefusedBeyondItsDepth() {
+        TestGrid grid = buildTree(1);
+        long version = grid.getQuote("left").version();
+
+        assertThat(grid.submit("a", Action.PLACE, "large", buy(5000), version).refusalReason())
+                .isEqualTo(RefusalReason.QUOTE_UNFILLABLE);
+        assertThat(grid.submit("a", Action.PLACE, "small", buy(2000), version).sumAmounts())
+                .isEqualTo(2000L * LOW_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void paymentAboveTheMeritOrderCostBecomesSupplySpread(int shardCount) {
+        TestGrid grid = buildTree(shardCount);
+        grid.place("a", buy(3000));
+        grid.runPriceRounds();
+
+        long cost = 3000L * LOW_PRICE;
+        long spread = 1000L * (HIGH_PRICE - LOW_PRICE);
+        assertThat(sumSettlement(grid))
+                .isEqualTo(new Money(cost + spread, 0, cost, spread, 0, spread))
+                .isEqualTo(grid.getMarket("gsp").money());
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(LOW_PRICE);
+        grid.finishAudit();
+    }
+
+    @Test
+    void moneyKeptFromAReleaseIsNoNetworkRent() {
+        TestGrid grid = buildTree(1);
+        grid.place("a", buy(2000));
+        grid.setPrice("gsp", 1, HIGH_PRICE);
+        grid.runPriceRounds();
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        Money money = grid.getMarket("gsp").money();
+        assertThat(money.releaseMargin()).isEqualTo(2000L * (HIGH_PRICE - LOW_PRICE));
+        assertThat(money.computeNetworkRent()).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
+    void newPublicationDoesNotRepriceEarlierTrades() {
+        TestGrid grid = buildTree(1);
+        grid.place("a", buy(900));
+        publishSupply(grid, "gsp", 2000);
+
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(900L * LOW_PRICE, 0, 900L * LOW_PRICE, 0));
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(LOW_PRICE);
+    }
+
+    @Test
+    void cutOffFeederKeepsItsSliceAndNoSiblingGetsIt() {
+        TestGrid grid = buildTree(4);
+        grid.getNetwork().isolateMarket("right");
+        grid.place("a", buy(5000).withLimitPrice(LOW_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(2000);
+        assertThat(grid.place("c", buy(5000)).sumAmounts()).isEqualTo(2000L * LOW_PRICE + 3000L * HIGH_PRICE);
+    }
+
+    @Test
+    void newFeederGetsNoShareThatACutOffFeederHolds() {
+        TestGrid grid = buildTree(4);
+        grid.getNetwork().isolateMarket("right");
+        NetworkNode node = new NetworkNode("new", "substation", NodeKind.FEEDER, 200_000, 200_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
+        grid.enrolDevice(TestGrid.createDevice("e", "new"));
+        grid.apply(new Operation.AddChild("substation", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+        grid.runPriceRounds();
+
+        assertThat(List.of("a", "c", "e"))
+                .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE))
+                        .filledWh())
+                .containsExactly(1000L, 2000L, 1000L);
+    }
+
+    @Test
+    void marketsAreIdleOnceARoundAtAnEdgeHasEnded() {
+        TestGrid grid = buildTree(1);
+        grid.place("a", buy(5000).withLimitPrice(LOW_PRICE));
+        grid.place("c", buy(1001));
+        grid.runPriceRounds();
+
+        assertThat(grid.getShard("gsp").getEngine().getIdleUntilMillis()).isGreaterThan(grid.getMarketMillis());
+    }
+}
