@@ -71,7 +71,9 @@ public final class DurableFiles {
 
     /** Fsyncs a file or a directory, and renames it durably. A directory's children must be durable already. */
     public static void moveAtomically(Path source, Path target) throws IOException {
-        syncPath(source);
+        if (!Files.isSymbolicLink(source)) {
+            syncPath(source);
+        }
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         syncPath(getParent(target));
     }

@@ -74,6 +74,10 @@ public final class ReplicaDirectories {
         }
     }
 
+    public static boolean isBackup(Path directory) throws IOException {
+        return hasReplica(directory) && ReplicaStorage.readNodeId(directory).equals(BACKUP_OWNER_ID);
+    }
+
     public static boolean hasReplica(Path directory) {
         return ReplicaStorage.hasReplica(directory);
     }
@@ -82,7 +86,7 @@ public final class ReplicaDirectories {
     public static void importSnapshot(Path directory, String nodeId, SnapshotSupplier source) throws IOException {
         try (DirectoryLock lock = DirectoryLock.acquire(directory);
                 ReplicaStorage storage = ReplicaStorage.open(directory, nodeId, ReplicaStorage.MAX_SEGMENT_BYTES)) {
-            SnapshotImporter importer = new SnapshotImporter(storage.snapshots(), (fileIndex, output) -> {
+            SnapshotImporter importer = new SnapshotImporter(storage.snapshots(), null, (fileIndex, output) -> {
                 long offsetBytes = 0;
                 for (ByteString chunk = source.readChunk(fileIndex, 0);
                         !chunk.isEmpty();

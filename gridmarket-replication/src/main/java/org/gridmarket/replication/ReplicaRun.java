@@ -1,7 +1,9 @@
 package org.gridmarket.replication;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,10 +18,12 @@ import org.gridmarket.replication.rejoin.RejoinTarget;
 import org.gridmarket.replication.rejoin.ReportSet;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.DirectoryLock;
+import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.SnapshotArchiver;
 import org.gridmarket.replication.storage.SnapshotScrubber;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +37,7 @@ final class ReplicaRun<C> {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
     private static final long PROBE_INTERVAL_MILLIS = 100;
     private static final long IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS = 200;
+    private static final long ARCHIVE_INTERVAL_MILLIS = 10_000;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
     /**
@@ -51,6 +56,7 @@ final class ReplicaRun<C> {
 
     private volatile @Nullable ReplicaStorage storage;
     private volatile @Nullable RaftNode<C> node;
+    private @Nullable SnapshotArchiver archiver;
     private volatile boolean overrideRequested;
     private volatile List<String> missingMembers = List.of();
     private volatile String waitingFor = "its log to load";
@@ -129,6 +135,9 @@ final class ReplicaRun<C> {
     }
 
     private void closeStorage() throws IOException {
+        if (archiver != null) {
+            archiver.stop();
+        }
         if (storage != null) {
             storage.close();
         }
@@ -203,6 +212,7 @@ final class ReplicaRun<C> {
                 config.workers(),
                 prepared,
                 config.stateMachine().getRulesVersion(),
+                config.stateMachine().getExternalArchive(),
                 termination);
     }
 
@@ -217,6 +227,7 @@ final class ReplicaRun<C> {
             raftNode.start();
             node = raftNode;
             monitorCatchUp(raftNode, gate);
+            startArchiver(prepared);
             superviseUntilTermination(raftNode, prepared);
         } catch (IOException | RuntimeException | Error e) {
             terminate(e);
@@ -253,6 +264,32 @@ final class ReplicaRun<C> {
                     IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS,
                     1 + TimeUnit.NANOSECONDS.toMillis(nextScrubNanos - System.nanoTime()));
         }
+    }
+
+    /** The archiver has a thread that nothing waits for, because a remote file system can block it indefinitely. */
+    private void startArchiver(ReplicaStorage prepared) {
+        ExternalArchive archive = config.stateMachine().getExternalArchive();
+        if (archive == null) {
+            return;
+        }
+        SnapshotArchiver started = new SnapshotArchiver(prepared.snapshots(), archive);
+        archiver = started;
+        new DefaultThreadFactory("archive-" + config.groupId(), true, Thread.MIN_PRIORITY)
+                .newThread(() -> archiveUntilTermination(started))
+                .start();
+    }
+
+    private void archiveUntilTermination(SnapshotArchiver started) {
+        do {
+            try {
+                started.archiveFiles();
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn(
+                        "Group {} cannot write to its external archive, and keeps the files: {}",
+                        config.groupId(),
+                        e.toString());
+            }
+        } while (!waitForTermination(ARCHIVE_INTERVAL_MILLIS));
     }
 
     private boolean waitForTermination(long timeoutMillis) {

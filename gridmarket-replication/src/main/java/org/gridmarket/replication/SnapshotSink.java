@@ -16,6 +16,9 @@ public interface SnapshotSink {
      */
     void addAppendOnlyFile(Path file, long lengthBytes) throws IOException;
 
+    /** As {@link #addAppendOnlyFile}, for a file that will not grow. It may be replaced by a link to the external archive. */
+    void addImmutableFile(Path file) throws IOException;
+
     /**
      * Returns the state files of the snapshot at which the archive starts, or null if that is the start of the log. What
      * preceded it has passed the archive retention.

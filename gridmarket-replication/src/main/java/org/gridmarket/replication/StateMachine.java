@@ -2,6 +2,7 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.gridmarket.replication.storage.ExternalArchive;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,11 @@ public interface StateMachine<C> {
     /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */
     default int getRulesVersion() {
         return 0;
+    }
+
+    /** Returns where older log entries and immutable files go, or null to keep them all on the replica's disk. */
+    default @Nullable ExternalArchive getExternalArchive() {
+        return null;
     }
 
     /** Captures the state after the last applied entry. Must be quick: slow work belongs in the returned task. */

@@ -258,6 +258,11 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
 
         @Override
+        public void addImmutableFile(Path file) throws IOException {
+            builder.addImmutableFile(file);
+        }
+
+        @Override
         public void addAppendOnlyFile(Path file, long lengthBytes) throws IOException {
             builder.addAppendOnlyFile(file, lengthBytes);
         }

@@ -42,6 +42,7 @@ class FailedWriteElectionTest {
                     ForkJoinPool.commonPool(),
                     storage,
                     1,
+                    null,
                     new CompletableFuture<>());
             RaftNode<?> node = new RaftNode<>(
                     context,

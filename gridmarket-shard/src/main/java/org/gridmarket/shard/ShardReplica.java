@@ -22,6 +22,7 @@ import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.InvalidRecordException;
 import org.jspecify.annotations.Nullable;
@@ -315,6 +316,11 @@ public final class ShardReplica {
         @Override
         public int getRulesVersion() {
             return node.rulesVersion();
+        }
+
+        @Override
+        public @Nullable ExternalArchive getExternalArchive() {
+            return StorageOptions.DEFAULTS.findArchive(shardId);
         }
 
         @Override

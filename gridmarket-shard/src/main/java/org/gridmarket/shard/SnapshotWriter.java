@@ -3,7 +3,6 @@ package org.gridmarket.shard;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
@@ -14,13 +13,18 @@ import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.InvalidRecordException;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One copy-on-write snapshot. A background thread encodes one market at a time between log entries. A market that an
  * entry is about to change is encoded first, on the apply thread, into the same queue.
  */
 final class SnapshotWriter implements SnapshotTask {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
+
     private final ShardState state;
     private final boolean defersWrites;
     private final Consumer<String> corruptionHandler;
@@ -63,6 +67,8 @@ final class SnapshotWriter implements SnapshotTask {
         }
         try {
             shrinkHistory(sink);
+        } catch (UnreadableArchiveException exception) {
+            LOGGER.warn("Events stay beyond their retention: {}", exception.getMessage());
         } catch (InvalidRecordException exception) {
             if (!state.getHistory().isClosed()) {
                 corruptionHandler.accept(String.valueOf(exception.getMessage()));
@@ -89,14 +95,16 @@ final class SnapshotWriter implements SnapshotTask {
     private void addHistoryFiles(SnapshotSink sink) throws IOException {
         long endPosition = header.getHistoryPosition();
         for (History.Segment segment : state.getHistory().listSegments()) {
-            if (segment.endPosition() < endPosition) {
+            if (segment.form() == History.Form.COMPRESSED) {
+                sink.addImmutableFile(segment.file());
+            } else if (segment.endPosition() < endPosition) {
                 sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
             } else if (segment.startPosition() < endPosition) {
                 sink.addAppendOnlyFile(segment.file(), endPosition - segment.startPosition());
             }
         }
         for (Path file : state.getHistory().listStatementFiles()) {
-            sink.addAppendOnlyFile(file, Files.size(file));
+            sink.addImmutableFile(file);
         }
     }
 

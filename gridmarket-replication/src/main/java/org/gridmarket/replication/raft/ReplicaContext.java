@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.transport.NodeTransport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the parts of a replica share for one run, from its start to its failure or close.
@@ -20,6 +22,7 @@ public record ReplicaContext(
         Executor workers,
         ReplicaStorage storage,
         int rulesVersion,
+        @Nullable ExternalArchive externalArchive,
         CompletableFuture<Throwable> termination) {
     /** An action whose failure stops the replica. */
     @FunctionalInterface

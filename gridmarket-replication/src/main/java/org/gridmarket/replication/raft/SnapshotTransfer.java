@@ -66,10 +66,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
             return UnsafeByteOperations.unsafeWrap(snapshot.readChunk(file, request.getOffsetBytes(), CHUNK_BYTES));
         } catch (IOException e) {
             // A snapshot that was unpinned during the read may have been deleted, which is no fault.
-            if (context.storage()
-                    .snapshots()
-                    .findPinned(request.getSnapshotIndex())
-                    .isPresent()) {
+            if (!snapshot.isExternal(file)
+                    && context.storage()
+                            .snapshots()
+                            .findPinned(request.getSnapshotIndex())
+                            .isPresent()) {
                 context.termination().complete(e);
             }
             throw new UncheckedIOException(e);
@@ -90,6 +91,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
             SnapshotManifest manifest = SnapshotManifest.parseFrom(readRemote(manifestRequest));
             SnapshotImporter importer = new SnapshotImporter(
                     context.storage().snapshots(),
+                    context.externalArchive(),
                     (fileIndex, output) ->
                             downloadFile(fileIndex, manifest.getFiles(fileIndex).getLengthBytes(), output));
             reader = new SnapshotStorageAdapter.ReadHandle(context, importer.importSnapshot(manifest), false);

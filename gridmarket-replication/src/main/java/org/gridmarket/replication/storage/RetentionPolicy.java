@@ -8,25 +8,28 @@ import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 
 /**
- * Decides which kept snapshots and archive files a new snapshot carries. One snapshot is kept per retention period, so
- * the archive spans between one and two periods.
+ * Decides which kept snapshots and archive files a new snapshot carries. The archive starts at a kept snapshot, so
+ * it exceeds the retention by up to the interval between two of them.
  *
  * @param uptimeMillis the value of {@link SnapshotStore#getUptimeMillis} at the new snapshot
  */
 public record RetentionPolicy(Duration retention, long uptimeMillis, int rulesVersion) {
+    /** Each costs a copy of the state on disk. */
+    private static final int KEPT_SNAPSHOTS_PER_PERIOD = 4;
+
     /** Returns the kept snapshots of a new snapshot at {@code index}, given its predecessor. */
     List<KeptSnapshot> selectKeptSnapshots(SnapshotManifest previous, long index) {
         List<KeptSnapshot> kept = new ArrayList<>(previous.getKeptSnapshotsList());
         // Replay under new rules starts at the last snapshot of the old ones.
         boolean startsRules = kept.isEmpty() || kept.get(kept.size() - 1).getRulesVersion() != rulesVersion;
-        if (startsRules || isExpired(kept.get(kept.size() - 1))) {
+        if (startsRules || isOlder(kept.get(kept.size() - 1), retention.dividedBy(KEPT_SNAPSHOTS_PER_PERIOD))) {
             kept.add(KeptSnapshot.newBuilder()
                     .setIndex(startsRules ? previous.getIndex() : index)
                     .setRulesVersion(rulesVersion)
                     .setUptimeMillis(uptimeMillis)
                     .build());
         }
-        while (kept.size() > 1 && isExpired(kept.get(1))) {
+        while (kept.size() > 1 && isOlder(kept.get(1), retention)) {
             kept.remove(0);
         }
         return kept;
@@ -38,7 +41,7 @@ public record RetentionPolicy(Duration retention, long uptimeMillis, int rulesVe
                 : kept.stream().anyMatch(snapshot -> snapshot.getIndex() == file.getSnapshotIndex());
     }
 
-    private boolean isExpired(KeptSnapshot snapshot) {
-        return uptimeMillis - snapshot.getUptimeMillis() >= retention.toMillis();
+    private boolean isOlder(KeptSnapshot snapshot, Duration age) {
+        return uptimeMillis - snapshot.getUptimeMillis() >= age.toMillis();
     }
 }

@@ -74,6 +74,24 @@ public final class SnapshotBuilder {
         files.add(file);
     }
 
+    /** Hard-links a file that will not grow. Once only the external archive has it, {@code path} becomes a link to that. */
+    public void addImmutableFile(Path path) throws IOException {
+        SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
+        if (known == null) {
+            SnapshotFile file = syncFile(SnapshotFile.Kind.APPEND_ONLY, path, Files.size(path));
+            staged.linkFile(file, path);
+            files.add(file.toBuilder().setImmutableSinceIndex(index).build());
+            return;
+        }
+        if (previous.isExternal(known) && !Files.isSymbolicLink(path)) {
+            ExternalArchive.replaceByLink(
+                    path,
+                    Files.readSymbolicLink(previous.getPath(known)),
+                    staged.directory().resolve("link"));
+        }
+        files.add(known.toBuilder().setSnapshotIndex(index).build());
+    }
+
     /** Completes the snapshot. The log must hold its last entry durably. */
     public void commitSnapshot() throws IOException {
         for (Path path : DurableFiles.listDirectory(getDirectory())) {

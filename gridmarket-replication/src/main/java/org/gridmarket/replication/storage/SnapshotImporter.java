@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores another replica's snapshot, fetching only the files that this replica lacks. Fetched files are named by their
@@ -25,10 +26,12 @@ public final class SnapshotImporter {
     }
 
     private final SnapshotStore store;
+    private final @Nullable ExternalArchive archive;
     private final FileFetcher fetcher;
 
-    public SnapshotImporter(SnapshotStore store, FileFetcher fetcher) {
+    public SnapshotImporter(SnapshotStore store, @Nullable ExternalArchive archive, FileFetcher fetcher) {
         this.store = store;
+        this.archive = archive;
         this.fetcher = fetcher;
     }
 
@@ -86,6 +89,12 @@ public final class SnapshotImporter {
 
     private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
         Path partialFile = downloadPath.resolveSibling("partial");
+        // A file gets its name in the archive only once it is verified.
+        if (archive != null && Files.exists(archive.getPath(downloadPath))) {
+            ExternalArchive.replaceByLink(downloadPath, archive.getPath(downloadPath), partialFile);
+            return;
+        }
+        Files.deleteIfExists(partialFile);
         try (OutputStream output = Files.newOutputStream(partialFile)) {
             fetcher.fetchFile(fileIndex, output);
         }

@@ -33,7 +33,7 @@ public final class SnapshotScrubber {
                 remainingFiles.addAll(snapshot.manifest().getFilesList());
             }
             SnapshotFile file = remainingFiles.removeLast();
-            if (snapshot.manifest().getFilesList().contains(file)) {
+            if (snapshot.manifest().getFilesList().contains(file) && !snapshot.isExternal(file)) {
                 snapshot.verifyFile(file);
             }
             return remainingFiles.isEmpty()

@@ -33,7 +33,9 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
                 SnapshotManifest.parseFrom(FileFormat.decodeBlock(manifestFile, Files.readAllBytes(manifestFile)));
         StoredSnapshot snapshot = new StoredSnapshot(directory, manifest);
         for (SnapshotFile file : manifest.getFilesList()) {
-            requireLength(snapshot.getPath(file), file.getLengthBytes());
+            if (!snapshot.isExternal(file)) {
+                requireLength(snapshot.getPath(file), file.getLengthBytes());
+            }
         }
         for (SnapshotFile file : snapshot.listFiles(SnapshotFile.Kind.STATE, manifest.getIndex())) {
             snapshot.verifyFile(file);
@@ -82,6 +84,10 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         DurableFiles.deleteChildren(Files.createDirectories(targetDirectory));
         for (SnapshotFile file : listFiles(SnapshotFile.Kind.APPEND_ONLY, snapshotIndex)) {
             Path target = targetDirectory.resolve(file.getName());
+            if (isExternal(file)) {
+                Files.createSymbolicLink(target, Files.readSymbolicLink(getPath(file)));
+                continue;
+            }
             if (copiesFiles) {
                 Files.copy(getPath(file), target);
             } else {
@@ -108,6 +114,11 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         return isShared(file)
                 ? getSharedPath(file)
                 : getStateDirectory(file.getSnapshotIndex()).resolve(file.getName());
+    }
+
+    /** Returns whether only the {@link ExternalArchive} has the file, so that a failed read says nothing about this replica. */
+    public boolean isExternal(SnapshotFile file) {
+        return Files.isSymbolicLink(getPath(file));
     }
 
     static boolean isShared(SnapshotFile file) {

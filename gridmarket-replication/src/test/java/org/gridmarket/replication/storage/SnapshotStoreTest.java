@@ -24,6 +24,9 @@ class SnapshotStoreTest {
     @TempDir
     Path directory;
 
+    private ExternalArchive externalArchive;
+    private final List<Path> immutableFiles = new ArrayList<>();
+
     @Test
     void importFetchesOnlyNewFilesAndResumesAfterFailure() throws IOException {
         try (ReplicaStorage source = openStorage("a");
@@ -67,14 +70,14 @@ class SnapshotStoreTest {
     }
 
     @Test
-    void retainsBetweenOneAndTwoPeriods() throws IOException {
+    void retainsOnePeriodAndUpToAQuarterMore() throws IOException {
         try (ReplicaStorage storage = openStorage("a")) {
-            for (long uptimeMillis : new long[] {0, 50, 100, 199}) {
+            for (long uptimeMillis : new long[] {0, 24, 25, 124}) {
                 saveSnapshot(storage, uptimeMillis);
             }
             assertThat(listRetainedIndexes(storage)).containsExactly(1L, 2L, 3L, 4L);
 
-            StoredSnapshot snapshot = saveSnapshot(storage, 200);
+            StoredSnapshot snapshot = saveSnapshot(storage, 125);
 
             assertThat(listRetainedIndexes(storage)).containsExactly(4L, 5L);
             assertThat(snapshot.getStateDirectory(snapshot.getBaseIndex()).resolve("state"))
@@ -137,6 +140,57 @@ class SnapshotStoreTest {
     }
 
     @Test
+    void externalArchiveTakesTheOldestFilesAndServesEveryReplica(@TempDir Path mount) throws IOException {
+        externalArchive = new ExternalArchive(mount.resolve("group"), 1500);
+        try (ReplicaStorage source = openStorage("a");
+                ReplicaStorage target = openStorage("b")) {
+            saveTwoImmutableFiles(source);
+            new SnapshotArchiver(source.snapshots(), externalArchive).archiveFiles();
+            StoredSnapshot snapshot = saveSnapshot(source, 2);
+
+            assertThat(immutableFiles).map(Files::isSymbolicLink).containsExactly(true, false);
+            assertThat(importSnapshot(snapshot, target, 9))
+                    .containsExactlyInAnyOrder("history", "state", "0000000000000000003.log.zst");
+            target.snapshots().getLatest().restoreAppendOnlyFiles(3, directory.resolve("restored"), false);
+            assertThat(directory.resolve("restored/old")).hasContent("old".repeat(333));
+            assertThat(listRetainedIndexes(source)).containsExactly(1L, 2L, 3L).isEqualTo(listRetainedIndexes(target));
+        }
+    }
+
+    @Test
+    void absentExternalArchiveCostsNoLocalFileAndStopsNoReplica() throws IOException {
+        Path mount = Files.createDirectory(directory.resolve("mount"));
+        try (ReplicaStorage storage = openStorage("a")) {
+            SnapshotArchiver archiver =
+                    new SnapshotArchiver(storage.snapshots(), new ExternalArchive(mount.resolve("group"), 1500));
+            saveTwoImmutableFiles(storage);
+            archiver.archiveFiles();
+            Files.move(mount, directory.resolve("unmounted"));
+            immutableFiles.add(Files.write(directory.resolve("newest"), new byte[1000]));
+            saveSnapshot(storage, 2);
+
+            assertThatThrownBy(archiver::archiveFiles).hasMessageContaining("mount does not exist");
+        }
+        try (ReplicaStorage storage = openStorage("a")) {
+            StoredSnapshot snapshot = saveSnapshot(storage, 3);
+            snapshot.restoreAppendOnlyFiles(4, directory.resolve("restored"), false);
+            SnapshotScrubber scrubber = new SnapshotScrubber(storage.snapshots(), 1);
+            for (int index = 0; index < snapshot.manifest().getFilesCount(); index++) {
+                scrubber.verifyNextFile();
+            }
+
+            assertThat(directory.resolve("restored/new")).hasContent("new".repeat(333));
+        }
+    }
+
+    private void saveTwoImmutableFiles(ReplicaStorage storage) throws IOException {
+        for (String name : List.of("old", "new")) {
+            immutableFiles.add(Files.writeString(directory.resolve(name), name.repeat(333)));
+            saveSnapshot(storage, 0);
+        }
+    }
+
+    @Test
     void refusesDirectoryOfAnotherNode() throws IOException {
         openStorage("a").close();
 
@@ -159,11 +213,14 @@ class SnapshotStoreTest {
                 new RetentionPolicy(RETENTION, uptimeMillis, 0));
         Files.writeString(builder.getDirectory().resolve("state"), Long.toString(position.index()));
         builder.addAppendOnlyFile(Files.writeString(directory.resolve("history"), "event"), 5);
+        for (Path file : immutableFiles) {
+            builder.addImmutableFile(file);
+        }
         builder.commitSnapshot();
         return storage.snapshots().getLatest();
     }
 
-    private static List<String> importSnapshot(StoredSnapshot snapshot, ReplicaStorage target, int maxFetchCount)
+    private List<String> importSnapshot(StoredSnapshot snapshot, ReplicaStorage target, int maxFetchCount)
             throws IOException {
         List<String> fetchedNames = new ArrayList<>();
         SnapshotImporter.FileFetcher fetcher = (fileIndex, output) -> {
@@ -174,7 +231,7 @@ class SnapshotStoreTest {
             fetchedNames.add(file.getName());
             Files.copy(snapshot.getPath(file), output);
         };
-        new SnapshotImporter(target.snapshots(), fetcher).importSnapshot(snapshot.manifest());
+        new SnapshotImporter(target.snapshots(), externalArchive, fetcher).importSnapshot(snapshot.manifest());
         return fetchedNames;
     }
 

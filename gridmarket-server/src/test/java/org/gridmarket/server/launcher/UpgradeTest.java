@@ -145,8 +145,9 @@ class UpgradeTest {
             for (int index = 0; index < expected.size(); index++) {
                 assertContains(path + "/" + index, actual.path(index), expected.get(index));
             }
-        } else if (!path.matches(
-                ".*/(statement/(energyKwh|amountGbp)|lastEventSequence|orders/\\d+/(schedule|status|filledKwh))")) {
+        } else if (path.matches(".*/last(Event)?Sequence")) {
+            assertThat(actual.asLong()).as(path).isGreaterThanOrEqualTo(expected.asLong());
+        } else if (!path.matches(".*/(statement/(energyKwh|amountGbp)|orders/\\d+/(schedule|status|filledKwh))")) {
             assertThat(actual).as(path).isEqualTo(expected);
         }
     }

@@ -24,12 +24,25 @@ class FlowMergerTest {
         assertThat(countOverloads(RELEASE_INDEX - 1)).isEqualTo(1);
     }
 
+    @Test
+    void onlyABackupMayEndBeforeAnEntryThatAnotherShardDependsOn() {
+        assertThat(mergeLogs(RELEASE_INDEX + 1, false).getCount(Check.REPLICA_LOGS))
+                .isEqualTo(1);
+        assertThat(mergeLogs(RELEASE_INDEX + 1, true).listExamples()).isEmpty();
+        assertThat(mergeLogs(RELEASE_INDEX - 1, true).getCount(Check.LIMITS)).isEqualTo(1);
+    }
+
     private static long countOverloads(long sourceIndexOfSale) {
+        return mergeLogs(sourceIndexOfSale, false).getCount(Check.LIMITS);
+    }
+
+    private static Violations mergeLogs(long sourceIndexOfSale, boolean isBackup) {
         Violations violations = new Violations();
         FlowMerger merger = new FlowMerger(TestGrid.SHARD_IDS, violations);
         for (int shardId : TestGrid.SHARD_IDS) {
             FlowStep setup = new FlowStep();
             setup.operations.addAll(TestGrid.listSetupOperations(shardId));
+            merger.getInput(shardId).setBackup(isBackup);
             merger.getInput(shardId).add(setup);
         }
         merger.getInput(ROOT_SHARD).add(createStep(2, 1000, "near", 200_000));
@@ -40,7 +53,7 @@ class FlowMergerTest {
         TestGrid.SHARD_IDS.forEach(shardId -> merger.getInput(shardId).end());
 
         merger.mergeAll();
-        return violations.getCount(Check.LIMITS);
+        return violations;
     }
 
     private static FlowStep createStep(long index, long elapsedMillis, String feederId, long powerWatts) {

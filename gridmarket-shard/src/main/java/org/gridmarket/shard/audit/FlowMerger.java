@@ -44,6 +44,7 @@ final class FlowMerger {
         private long mergedIndex;
         private volatile long logStartMillis;
         private volatile long reconciledMillis;
+        private volatile boolean backup;
 
         private Input(int shardId) {
             this.shardId = shardId;
@@ -57,6 +58,11 @@ final class FlowMerger {
         /** Declares, before the first step, the market time at which the shard last lost committed entries, or 0. */
         void setRecoveryMillis(long marketMillis) {
             reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
+        }
+
+        /** Declares, before the first step, whether the log is a backup's, which may end while other shards go on. */
+        void setBackup(boolean backup) {
+            this.backup = backup;
         }
 
         void add(FlowStep step) {
@@ -94,7 +100,7 @@ final class FlowMerger {
         long fromMillis =
                 (logStartMillis + BaseLoad.PERIOD_MILLIS - 1) / BaseLoad.PERIOD_MILLIS * BaseLoad.PERIOD_MILLIS;
         long latestMillis = 0;
-        while (!inputsByTime.isEmpty()) {
+        while (!inputsByTime.isEmpty() && !hasPassedBackup()) {
             flows.closeSlots(inputsByTime.first().nextStep.marketMillis);
             Input input = removeNextInput();
             FlowStep step = input.nextStep;
@@ -111,7 +117,27 @@ final class FlowMerger {
             takeNextStep(input);
         }
         flows.finish();
+        while (!inputsByTime.isEmpty()) {
+            takeNextStep(Objects.requireNonNull(inputsByTime.pollFirst()));
+        }
         return fromMillis;
+    }
+
+    /** Returns whether an entry depends on one after the end of a backup, so that no later state of the cluster is known. */
+    private boolean hasPassedBackup() {
+        return inputsByTime.size() < inputsByShardId.size()
+                && inputsByTime.stream().anyMatch(this::needsEntryAfterBackup);
+    }
+
+    private boolean needsEntryAfterBackup(Input input) {
+        return input.nextStep.sourceIndexesByShardId.entrySet().stream().anyMatch(source -> {
+            Input sourceInput = inputsByShardId.get(source.getKey());
+            return sourceInput != null
+                    && sourceInput.backup
+                    && sourceInput.nextStep == END
+                    && sourceInput.mergedIndex < source.getValue()
+                    && input.nextStep.marketMillis >= sourceInput.reconciledMillis;
+        });
     }
 
     private Input removeNextInput() {

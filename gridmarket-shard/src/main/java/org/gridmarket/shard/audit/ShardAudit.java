@@ -27,6 +27,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.replication.LogComparison;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.shard.EntryOutcome;
 import org.gridmarket.shard.ShardObserver;
 import org.gridmarket.shard.ShardView;
@@ -100,6 +101,8 @@ final class ShardAudit implements StoredShard.Visitor {
                     TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS)) + parameters.getSlotMillis();
             startMillis = Math.max(startMillis, expiredBeforeMillis + leadMillis);
         }
+        flowInput.setBackup(shard.replicas().size() == 1
+                && ReplicaDirectories.isBackup(shard.listLogDirectories().get(0)));
         flowInput.setLogStartMillis(startMillis);
         flowInput.setRecoveryMillis(shard.findLastRecoveryMillis());
         // An arrival in the prefix waits for entries of its source, which may hold messages from before the retained

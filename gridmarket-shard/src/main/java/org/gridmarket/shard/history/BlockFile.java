@@ -6,6 +6,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gridmarket.protocol.v1.log.BlockIndex;
 import org.gridmarket.replication.storage.DirectFiles;
@@ -51,6 +52,8 @@ record BlockFile(Path path, BlockIndex index) {
             ByteBuffer trailer = ByteBuffer.wrap(readRange(path, channel, trailerOffset, channel.size()));
             byte[] index = readRange(path, channel, trailerOffset - trailer.getInt(), trailerOffset);
             return new BlockFile(path, BlockIndex.parseFrom(verifyChecksum(path, index, ~trailer.getInt())));
+        } catch (IOException exception) {
+            throw classifyFailure(path, exception);
         }
     }
 
@@ -59,7 +62,13 @@ record BlockFile(Path path, BlockIndex index) {
             long startOffset = blockIndex == 0 ? 0 : index.getEndOffsets(blockIndex - 1);
             byte[] block = readRange(path, channel, startOffset, index.getEndOffsets(blockIndex));
             return verifyChecksum(path, block, index.getChecksums(blockIndex));
+        } catch (IOException exception) {
+            throw classifyFailure(path, exception);
         }
+    }
+
+    private static IOException classifyFailure(Path path, IOException failure) {
+        return Files.isSymbolicLink(path) ? new UnreadableArchiveException(path, failure) : failure;
     }
 
     static int computeChecksum(byte[] bytes) {

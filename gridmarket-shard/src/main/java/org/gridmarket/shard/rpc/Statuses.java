@@ -12,6 +12,7 @@ import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.InvalidRecordException;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,10 @@ public final class Statuses {
             }
         }
         return Status.UNAVAILABLE
-                .withDescription("the replica cannot read its event history")
+                .withDescription(
+                        failure instanceof UnreadableArchiveException
+                                ? failure.getMessage()
+                                : "the replica cannot read its event history")
                 .asRuntimeException();
     }
 }
