@@ -181,3 +181,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridmarket, shard: "1", severity: critical}
             exp_annotations: {summary: "Shard 1 refuses new orders for lack of disk space."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gridmarket_shard_overloaded_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: GridmarketMarketOverloaded, eval_time: 9m}
+      - alertname: GridmarketMarketOverloaded
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: critical}
+            exp_annotations: {summary: "Markets of shard 1 with a flow beyond their limit: 1."}

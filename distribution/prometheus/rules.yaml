@@ -44,6 +44,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The supply of {{ $labels.market }} ends within six hours."}
 
+      - alert: GridmarketMarketOverloaded
+        expr: max by (job, shard) (gridmarket_shard_overloaded_markets) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} with a flow beyond their limit: {{ $value }}."}
+
       - alert: GridmarketChangePending
         expr: max by (job, shard) (gridmarket_shard_pending_markets) > 0
         for: 2m

@@ -119,11 +119,32 @@ class DashboardTest {
         browser.enterText("#limit-import", "1e20", Keys.ENTER);
         browser.waitForText("#limit-error", "The limit is not set: importLimitKw '1e20' is invalid");
         browser.enterText("#limit-import", "3.5", Keys.ENTER);
+        browser.waitForText("#limit-dialog", "The limit is set.", "Import 3.5 kW Tue 15 Jan");
         browser.waitForText("#market", "limit 3.5 kW", "Queued orders 1 of 1 live");
         browser.waitForText("#congestion a:first-child", "north-1");
         MarketOverview feeder = client.getQueries().getMarket("north-1").join().overview();
         assertThat(List.of(feeder.importLimitWatts(), feeder.exportLimitWatts()))
                 .containsExactly(3500L, 100_000L);
+        assertThat(client.getQueries().getMarket("north-1").join().scheduledLimits())
+                .hasSize(1);
+    }
+
+    @Test
+    void overloadByBaseLoadAlertsUntilLimitIsRemoved() {
+        setBaseLoad(19_700);
+        try {
+            openAsOperator();
+            browser.followLink("#congestion", "#market=south-1");
+            browser.clickElement("#set-limit[data-market-id=south-1]");
+            browser.enterText("#limit-import", "0", Keys.ENTER);
+            browser.waitForText("#alerts", "south-1 exceeds its import limit by 19.7 kW");
+            browser.waitForText("#market", "Peak loading >999%");
+            browser.clickElement("#limit-schedule button");
+            browser.waitForText("#limit-status", "The limit is removed.");
+            browser.waitForText("#market", "Peak loading 19.7%");
+        } finally {
+            resetBaseLoad();
+        }
     }
 
     @Test

@@ -73,6 +73,12 @@ class OperatorCommandsTest {
         runCommand(0, "margin south-2 2 --wait-seconds 60");
         runCommand(0, "base-load south-2 18:00=10 18:30=-4 --wait-seconds 60");
         assertThat(runCommand(0, "markets south-2")).containsPattern("south-2 +feeder .* 50.0 +effective");
+        assertThat(runCommand(0, "limit south-2 --import-kw 4 --wait-seconds 60"))
+                .containsPattern("excessKw +6");
+        runCommand(0, "limit south-2 --import-kw normal --wait-seconds 60");
+        assertThat(runCommand(0, "limit south-2"))
+                .containsPattern("excessKw +0")
+                .containsPattern("import +20.*T18:00");
         runCommand(0, "supply gsp 07:00 100@-5 300@80");
         assertThat(runCommand(0, "parameters max_orders_per_device=9")).containsPattern("max_orders_per_device +9");
     }

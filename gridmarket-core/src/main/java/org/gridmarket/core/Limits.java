@@ -31,6 +31,9 @@ public final class Limits {
     public static final int MAX_TRANCHES_PER_SLOT = 256;
     public static final int MAX_FORECAST_DAYS = 800;
 
+    /** The scheduled limits of one node: more than a year of half hours in both directions. */
+    public static final int MAX_SCHEDULED_LIMITS = 40_000;
+
     private Limits() {}
 
     public static void checkId(String field, String id) {

@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
-import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;
@@ -46,7 +45,7 @@ public final class MarketViewCodec {
                 .setPeakLoadingPermille(market.peakLoadingPermille())
                 .setBoundaryAgeMillis(market.boundaryAgeMillis())
                 .setCutOff(market.cutOff())
-                .setChangeStatus(encodeChangeStatus(market.changeStatus()))
+                .setChangeStatus(LimitViewCodec.encode(market.changeStatus()))
                 .build();
     }
 
@@ -59,6 +58,7 @@ public final class MarketViewCodec {
                 .setMoney(encodeMoney(market.money()))
                 .setFinalBeforeMillis(market.finalBeforeMillis())
                 .addAllSlots(Lists.map(market.slots(), MarketViewCodec::encodeSlot))
+                .addAllScheduledLimits(Lists.map(market.scheduledLimits(), LimitViewCodec::encode))
                 .build();
     }
 
@@ -89,7 +89,7 @@ public final class MarketViewCodec {
                 market.getPeakLoadingPermille(),
                 market.getBoundaryAgeMillis(),
                 market.getCutOff(),
-                decodeChangeStatus(market.getChangeStatus()));
+                LimitViewCodec.decode(market.getChangeStatus()));
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {
@@ -100,7 +100,8 @@ public final class MarketViewCodec {
                 List.copyOf(market.getShortfallPpmList()),
                 decodeMoney(market.getMoney()),
                 market.getFinalBeforeMillis(),
-                Lists.map(market.getSlotsList(), MarketViewCodec::decodeSlot));
+                Lists.map(market.getSlotsList(), MarketViewCodec::decodeSlot),
+                Lists.map(market.getScheduledLimitsList(), LimitViewCodec::decode));
     }
 
     static ViewProto.SlotPrice encodePrice(Quote.SlotPrice price) {
@@ -141,23 +142,6 @@ public final class MarketViewCodec {
     /** A slot that was settled in history format 1 has no parts. */
     private static BigInteger decodeRentPart(String amount) {
         return amount.isEmpty() ? BigInteger.ZERO : new BigInteger(amount);
-    }
-
-    private static ViewProto.ChangeStatus encodeChangeStatus(ChangeStatus status) {
-        return ViewProto.ChangeStatus.newBuilder()
-                .setRequestedVersion(status.requestedVersion())
-                .setEffectiveVersion(status.effectiveVersion())
-                .setExcessWatts(status.excessWatts())
-                .addAllUnreachableChildIds(status.unreachableChildIds())
-                .build();
-    }
-
-    private static ChangeStatus decodeChangeStatus(ViewProto.ChangeStatus status) {
-        return new ChangeStatus(
-                status.getRequestedVersion(),
-                status.getEffectiveVersion(),
-                status.getExcessWatts(),
-                List.copyOf(status.getUnreachableChildIdsList()));
     }
 
     private static ViewProto.MarketSlot encodeSlot(MarketDetail.Slot slot) {

@@ -40,7 +40,8 @@ public final class OperationCodec {
                     .setStartMillis(limit.startMillis())
                     .setEndMillis(limit.endMillis())
                     .setImportLimitWatts(limit.importLimitWatts())
-                    .setExportLimitWatts(limit.exportLimitWatts());
+                    .setExportLimitWatts(limit.exportLimitWatts())
+                    .setReplace(limit.replace());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -86,7 +87,8 @@ public final class OperationCodec {
                 limit.getStartMillis(),
                 limit.getEndMillis(),
                 limit.getImportLimitWatts(),
-                limit.getExportLimitWatts());
+                limit.getExportLimitWatts(),
+                limit.getReplace() || !limit.hasReplace());
     }
 
     private static OperationProto.BaseLoad encodeBaseLoad(BaseLoad load) {

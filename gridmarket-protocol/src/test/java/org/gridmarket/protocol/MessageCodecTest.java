@@ -13,8 +13,10 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderStatus;
@@ -70,6 +72,7 @@ class MessageCodecTest {
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -5))),
                 new Operation.PublishSupply("g", List.of(new SlotSupply(1_800_000, List.of(new Tranche(-1, 2))))),
                 new Operation.SetLimit("f", 1, 2, 3, 4),
+                new Operation.SetLimit("f", 1, 2, ScheduledLimit.NORMAL, ScheduledLimit.UNCHANGED, true),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =
@@ -88,7 +91,19 @@ class MessageCodecTest {
     @Test
     void convertsMarketViews() {
         MarketOverview overview = new MarketOverview(
-                FEEDER, true, 1, 2, 3, -4, 5, 6, -7, 8, 9, false, new ChangeStatus(2, 1, 3, List.of("c")));
+                FEEDER,
+                true,
+                1,
+                2,
+                3,
+                -4,
+                5,
+                6,
+                -7,
+                8,
+                9,
+                false,
+                new ChangeStatus(2, 1, 3, List.of("c"), new ChangeStatus.Overload(Direction.EXPORT, 4, 5)));
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());
         MarketDetail market = new MarketDetail(
@@ -100,7 +115,8 @@ class MessageCodecTest {
                 5,
                 List.of(
                         new MarketDetail.Slot(6, PRICE, -7, importFlow, exportFlow),
-                        new MarketDetail.Slot(8, null, 9, exportFlow, importFlow)));
+                        new MarketDetail.Slot(8, null, 9, exportFlow, importFlow)),
+                List.of(new ScheduledLimit(Direction.EXPORT, 1, 2, 3)));
         Quote quote = new Quote("f", 1, 2, 3, List.of(PRICE));
         SettlementRow row = new SettlementRow(1, "f", MONEY);
 

@@ -103,7 +103,12 @@ public final class DemoScenario implements Scenario {
         return new TimedOperation(
                 generated.getStartMillis(),
                 new Operation.SetLimit(
-                        node.id(), start.toEpochMilli(), end.toEpochMilli(), limitWatts, node.exportLimitWatts()));
+                        node.id(),
+                        start.toEpochMilli(),
+                        end.toEpochMilli(),
+                        limitWatts,
+                        node.exportLimitWatts(),
+                        /* replace= */ true));
     }
 
     @Override

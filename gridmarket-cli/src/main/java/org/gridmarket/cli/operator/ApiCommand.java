@@ -62,6 +62,10 @@ abstract class ApiCommand implements Callable<Integer> {
         return !response.path("status").asText().equals("refused");
     }
 
+    final void printWarning(String message) {
+        spec.commandLine().getErr().println("warning: " + message);
+    }
+
     /** Streams {@code target} to standard output as CSV, or as JSON under {@code --json}. */
     final boolean printExport(ApiClient api, String target) {
         String mediaType = printsJson ? "application/json" : "text/csv";

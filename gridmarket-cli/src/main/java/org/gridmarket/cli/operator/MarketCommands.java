@@ -21,7 +21,7 @@ public final class MarketCommands {
         private static final long POLL_INTERVAL_MILLIS = 200;
 
         @Parameters(index = "0", paramLabel = "MARKET", description = "The market id.")
-        private String marketId;
+        String marketId;
 
         @Option(
                 names = "--wait-seconds",
@@ -38,6 +38,12 @@ public final class MarketCommands {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
                 change = api.get(ApiClient.formatPath("markets", marketId, "change"));
             }
+            JsonNode overload = change.path("overload");
+            if (overload.isObject()) {
+                printWarning("the " + overload.path("direction").asText() + " of '" + marketId
+                        + "' exceeds its limit by " + overload.path("excessKw").asText() + " kW at "
+                        + overload.path("slotStart").asText());
+            }
             return printResponse(change) && isEffective(change, version);
         }
 
@@ -46,13 +52,24 @@ public final class MarketCommands {
         }
     }
 
-    @Command(name = "limit", description = "Sets a market's import and export limits. A lower limit may curtail fills.")
+    @Command(name = "limit", description = "Sets or lists a market's limits. A lower limit may curtail fills.")
     public static final class SetLimit extends CapacityChange {
-        @Option(names = "--import-kw", required = true, paramLabel = "KW", description = "The import limit.")
-        private String importKw;
+        @Option(
+                names = "--import-kw",
+                paramLabel = "KW",
+                description = "The import limit, or 'normal' to remove it (default: unchanged).")
+        private @Nullable String importKw;
 
-        @Option(names = "--export-kw", required = true, paramLabel = "KW", description = "The export limit.")
-        private String exportKw;
+        @Option(
+                names = "--export-kw",
+                paramLabel = "KW",
+                description = "The export limit, or 'normal' to remove it (default: unchanged).")
+        private @Nullable String exportKw;
+
+        @Option(
+                names = "--replace",
+                description = "Removes all other limits inside the period. Otherwise the lowest applies.")
+        private @Nullable Boolean replace;
 
         @Option(names = "--start", paramLabel = "TIME", description = Times.FORMS + " Default: now.")
         private @Nullable String start;
@@ -65,8 +82,11 @@ public final class MarketCommands {
             String startTime = Times.expand(start, api);
             Map<String, Object> body =
                     ApiClient.collectFields("start", startTime, "end", Times.expandAfter(end, startTime, api));
-            body.putAll(Map.of("importLimitKw", importKw, "exportLimitKw", exportKw));
-            return applyChange(api, "limits", body);
+            body.putAll(
+                    ApiClient.collectFields("importLimitKw", importKw, "exportLimitKw", exportKw, "replace", replace));
+            return body.isEmpty()
+                    ? printResponse(api.get(ApiClient.formatPath("markets", marketId, "limits")))
+                    : applyChange(api, "limits", body);
         }
     }
 

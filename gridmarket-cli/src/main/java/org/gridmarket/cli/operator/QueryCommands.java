@@ -70,7 +70,9 @@ public final class QueryCommands {
         }
 
         private static void selectColumns(ObjectNode market) {
-            market.set("change", market.path("change").path("status"));
+            JsonNode change = market.path("change");
+            market.set("change", change.path("status"));
+            market.set("excessKw", change.path("excessKw"));
             market.retain(
                     "marketId",
                     "kind",
@@ -79,7 +81,8 @@ public final class QueryCommands {
                     "flowKw",
                     "pricePerMwh",
                     "peakLoadingPercent",
-                    "change");
+                    "change",
+                    "excessKw");
         }
     }
 

@@ -9,6 +9,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
@@ -153,8 +154,12 @@ public final class Capacity {
         return reservedForecastVersion;
     }
 
-    public void setLimits(long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts) {
-        limits.set(startMillis, endMillis, importLimitWatts, exportLimitWatts);
+    public List<ScheduledLimit> listScheduledLimits() {
+        return limits.listEntries(horizon.getClock().getMarketMillis());
+    }
+
+    public void setLimits(List<ScheduledLimit> newLimits, boolean replace) {
+        limits.addLimits(newLimits, replace, horizon.getClock().getMarketMillis());
         requestedVersion++;
     }
 

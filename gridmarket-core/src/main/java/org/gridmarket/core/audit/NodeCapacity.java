@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.jspecify.annotations.Nullable;
 
@@ -75,20 +76,22 @@ final class NodeCapacity {
     }
 
     Bounds computeBounds(long instantMillis) {
-        long importWatts = importLimitWatts;
-        long exportWatts = exportLimitWatts;
-        for (LimitChange change : limitChanges) {
-            SetLimit limit = change.limit();
-            if (limit.startMillis() <= instantMillis && instantMillis < limit.endMillis()) {
-                boolean isEffective = change.effectiveMillis() <= instantMillis;
-                importWatts = Math.max(isEffective ? 0 : importWatts, limit.importLimitWatts());
-                exportWatts = Math.max(isEffective ? 0 : exportWatts, limit.exportLimitWatts());
-            }
-        }
+        long importWatts = computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts);
+        long exportWatts = computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts);
         Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
         return new Bounds(
                 Math.min(0, -exportWatts - load.subtreeHighestWatts),
                 Math.max(0, importWatts - load.subtreeLowestWatts));
+    }
+
+    private long computeLimitWatts(long instantMillis, Direction direction, long ratingWatts) {
+        InstantLimits limits = new InstantLimits(instantMillis, direction);
+        long watts = ratingWatts;
+        for (LimitChange change : limitChanges) {
+            limits.applyChange(change.limit(), change.effectiveMillis());
+            watts = Math.max(change.effectiveMillis() <= instantMillis ? 0 : watts, limits.computeWatts(ratingWatts));
+        }
+        return watts;
     }
 
     /** Passes on each instant at which a limit may change. */

@@ -19,9 +19,12 @@ import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the views of one market, and changes nothing. */
 final class MarketDescriber {
+    private static final int MAX_LOADING_PERMILLE = 9999;
+
     private final Market market;
     private final Boundary boundary;
     private final Capacity capacity;
@@ -75,11 +78,33 @@ final class MarketDescriber {
                 computePeakLoadingPermille(),
                 getBoundaryAgeMillis(),
                 getBoundaryAgeMillis() > Link.MAX_AGE_MILLIS,
-                new ChangeStatus(
-                        capacity.getRequestedVersion(),
-                        capacity.getEffectiveVersion(),
-                        capacity.computeExcessWatts(allocator::getExposure),
-                        allocator instanceof Clearing clearing ? clearing.listUnreachableChildIds() : List.of()));
+                describeChangeStatus());
+    }
+
+    private ChangeStatus describeChangeStatus() {
+        long excessWatts = capacity.computeExcessWatts(allocator::getExposure);
+        return new ChangeStatus(
+                capacity.getRequestedVersion(),
+                capacity.getEffectiveVersion(),
+                excessWatts,
+                allocator instanceof Clearing clearing ? clearing.listUnreachableChildIds() : List.of(),
+                findOverload(excessWatts > 0));
+    }
+
+    /** Without excess commitments, only relief counts: a parent's stale positions must not raise an alert. */
+    private ChangeStatus.@Nullable Overload findOverload(boolean hasExcessCommitments) {
+        ChangeStatus.Overload largest = null;
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            if (hasExcessCommitments || capacity.getWatts(row) < 0) {
+                long positionWatts = Math.min(allocator.getPosition(row), hasExcessCommitments ? Long.MAX_VALUE : 0);
+                long watts = capacity.getBaseWatts(row) + positionWatts - capacity.getLimitWatts(row);
+                if (watts > (largest == null ? 0 : largest.excessWatts())) {
+                    largest = new ChangeStatus.Overload(
+                            Horizon.toDirection(row), horizon.getStartMillis(Horizon.toSlot(row)), watts);
+                }
+            }
+        }
+        return largest;
     }
 
     private int computePeakLoadingPermille() {
@@ -87,11 +112,13 @@ final class MarketDescriber {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             long flowWatts = capacity.getBaseWatts(row) + allocator.getPosition(row);
             if (flowWatts > 0) {
+                long limitWatts = capacity.getLimitWatts(row);
                 peakPermille = Math.max(
-                        peakPermille, flowWatts * IntegerMath.PERMILLE / Math.max(1, capacity.getLimitWatts(row)));
+                        peakPermille,
+                        limitWatts == 0 ? MAX_LOADING_PERMILLE : flowWatts * IntegerMath.PERMILLE / limitWatts);
             }
         }
-        return (int) Math.min(peakPermille, Integer.MAX_VALUE);
+        return (int) Math.min(peakPermille, MAX_LOADING_PERMILLE);
     }
 
     MarketDetail describeDetail() {
@@ -111,7 +138,8 @@ final class MarketDescriber {
                 link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)
-                        .toList());
+                        .toList(),
+                capacity.listScheduledLimits());
     }
 
     private MarketDetail.Slot describeSlot(int slot) {

@@ -3,13 +3,16 @@ package org.gridmarket.core.market;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 
 /**
@@ -97,8 +100,21 @@ public sealed interface Operation {
         }
     }
 
-    /** Sets both limits for {@code [startMillis, endMillis)}. The latest operation wins at each instant. */
-    record SetLimit(String marketId, long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts)
+    /**
+     * Schedules limits for {@code [startMillis, endMillis)}. Where limits overlap, the lowest applies. A limit supersedes
+     * only the one with the same direction and period, in which a start in the past counts as the present. Either power may be
+     * {@link ScheduledLimit#UNCHANGED} or {@link ScheduledLimit#NORMAL}.
+     *
+     * @param replace whether it supersedes every earlier limit inside its period. Such an operation may come from a timetable
+     *     that is sent late, so a period that has ended is ignored. Without {@code replace} that is invalid.
+     */
+    record SetLimit(
+            String marketId,
+            long startMillis,
+            long endMillis,
+            long importLimitWatts,
+            long exportLimitWatts,
+            boolean replace)
             implements OnMarket {
         public SetLimit {
             Limits.checkTime("start", startMillis);
@@ -107,8 +123,41 @@ public sealed interface Operation {
                 throw new InvalidInputException("end " + Instant.ofEpochMilli(endMillis) + " is not after start "
                         + Instant.ofEpochMilli(startMillis));
             }
-            Limits.checkPower("import limit", importLimitWatts, 0, Limits.MAX_NODE_WATTS);
-            Limits.checkPower("export limit", exportLimitWatts, 0, Limits.MAX_NODE_WATTS);
+            if (importLimitWatts == ScheduledLimit.UNCHANGED && exportLimitWatts == ScheduledLimit.UNCHANGED) {
+                throw new InvalidInputException("an import limit or an export limit is required");
+            }
+            checkLimit("import limit", importLimitWatts);
+            checkLimit("export limit", exportLimitWatts);
+        }
+
+        public SetLimit(
+                String marketId, long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts) {
+            this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, false);
+        }
+
+        private static void checkLimit(String field, long watts) {
+            if (watts != ScheduledLimit.UNCHANGED && watts != ScheduledLimit.NORMAL) {
+                Limits.checkPower(field, watts, 0, Limits.MAX_NODE_WATTS);
+            }
+        }
+
+        public long getWatts(Direction direction) {
+            return direction == Direction.IMPORT ? importLimitWatts : exportLimitWatts;
+        }
+
+        /** Throws {@link InvalidInputException} if the period has ended at {@code marketMillis}. */
+        public void checkNotEnded(long marketMillis) {
+            if (endMillis <= marketMillis) {
+                throw new InvalidInputException("end " + Instant.ofEpochMilli(endMillis)
+                        + " is not after the market time " + Instant.ofEpochMilli(marketMillis));
+            }
+        }
+
+        List<ScheduledLimit> listLimits() {
+            return Stream.of(Direction.values())
+                    .filter(direction -> getWatts(direction) != ScheduledLimit.UNCHANGED)
+                    .map(direction -> new ScheduledLimit(direction, startMillis, endMillis, getWatts(direction)))
+                    .toList();
         }
     }
 

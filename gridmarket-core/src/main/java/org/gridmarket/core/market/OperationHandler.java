@@ -54,10 +54,10 @@ final class OperationHandler {
         } else if (operation instanceof Operation.PublishSupply supply) {
             market.publishSupply(supply.slots());
         } else if (operation instanceof Operation.SetLimit limit) {
-            market.getBoundary()
-                    .getCapacity()
-                    .setLimits(
-                            limit.startMillis(), limit.endMillis(), limit.importLimitWatts(), limit.exportLimitWatts());
+            if (!limit.replace()) {
+                limit.checkNotEnded(context.clock.getMarketMillis());
+            }
+            market.getBoundary().getCapacity().setLimits(limit.listLimits(), limit.replace());
             market.applyCapacityChange();
         } else {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());

@@ -2,6 +2,7 @@ package org.gridmarket.core.view;
 
 import java.util.List;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.Money;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ public record MarketDetail(
         List<Integer> shortfallPpm,
         Money money,
         long finalBeforeMillis,
-        List<Slot> slots) {
+        List<Slot> slots,
+        List<ScheduledLimit> scheduledLimits) {
     /** One slot. {@code price} is null until the slot opens. {@code baseLoadWatts} covers the subtree. */
     public record Slot(
             long startMillis, Quote.@Nullable SlotPrice price, long baseLoadWatts, Flow importFlow, Flow exportFlow) {

@@ -8,7 +8,7 @@ import org.gridmarket.core.network.NetworkNode;
  * @param quoting whether any slot is open
  * @param flowWatts base plus committed net import in the current slot
  * @param price the current slot's price in pence per MWh, or 0 if that slot is not open
- * @param peakLoadingPermille the highest flow over the horizon as a share of the limit in its direction
+ * @param peakLoadingPermille the highest flow over the horizon as a share of the limit in its direction, up to 9,999
  * @param boundaryAgeMillis see {@link Quote}
  * @param cutOff whether the parent's signals are overdue
  */

@@ -8,6 +8,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,22 @@ class FlowAuditTest {
         audit.finish();
 
         assertThat(violations.listExamples()).singleElement().asString().contains("51 W");
+    }
+
+    @Test
+    void appliesTheLowestLimitUntilItIsRemoved() {
+        long unchanged = ScheduledLimit.UNCHANGED;
+        for (String id : List.of("a", "b")) {
+            audit.apply(new Operation.SetLimit(id, MIDDLE_MILLIS, END_MILLIS, 10, unchanged));
+            audit.apply(new Operation.SetLimit(id, START_MILLIS, END_MILLIS, 70, unchanged));
+            audit.addChange(id, START_MILLIS, END_MILLIS, 11);
+        }
+        audit.apply(new Operation.SetLimit("b", MIDDLE_MILLIS, END_MILLIS, ScheduledLimit.NORMAL, unchanged));
+        audit.markEffective("a", START_MILLIS);
+        audit.markEffective("b", START_MILLIS);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'a'", "11 W");
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.ChangeStatus;
@@ -59,6 +60,21 @@ class CapacityChangeTest {
 
         assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
         assertThat(listFilledWh(grid)).containsExactly(5000L, 0L, 2000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void overloadByBaseLoadOutlastsTheChange(String nodeId) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 40_000).build();
+        setBaseLoad(grid, "left", 19_700);
+        grid.runPriceRounds();
+        assertThat(grid.getChangeStatus(nodeId).overload()).isNull();
+
+        grid.setLimits(nodeId, 5000, 5000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
+        assertThat(grid.getChangeStatus(nodeId).overload().excessWatts()).isEqualTo(14_700);
     }
 
     @Test
@@ -206,7 +222,13 @@ class CapacityChangeTest {
         grid.getNetwork().isolateMarket("left");
         grid.setLimits("substation", 5000, 30_000);
         grid.runPriceRounds();
-        assertThat(grid.getChangeStatus("substation")).isEqualTo(new ChangeStatus(1, 0, 15_000, List.of("left")));
+        assertThat(grid.getChangeStatus("substation"))
+                .isEqualTo(new ChangeStatus(
+                        1,
+                        0,
+                        15_000,
+                        List.of("left"),
+                        new ChangeStatus.Overload(Direction.IMPORT, toSlotMillis(1), 15_000)));
 
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
@@ -217,8 +239,9 @@ class CapacityChangeTest {
     @Test
     void latestLimitWinsInsideItsIntervalAndMarginAppliesOnTop() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
-        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(1), toSlotMillis(3) + 1, 4000, 4000));
-        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 8000, 8000));
+        grid.apply(new Operation.SetLimit(
+                "feeder", toSlotMillis(1), toSlotMillis(3) + 1, 4000, 4000, /* replace= */ true));
+        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 8000, 8000, /* replace= */ true));
         grid.apply(new Operation.SetMargin("feeder", 1000));
         grid.runPriceRounds();
 

@@ -25,10 +25,16 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
             values.put(new Setting(Kind.EXPORT_LIMIT, marketId, slotMillis), exportWatts);
         }
         Map<String, ?> body = Map.of(
-                "start", formatTime(startMillis),
-                "end", formatTime(endMillis),
-                "importLimitKw", toKilowatts(importWatts),
-                "exportLimitKw", toKilowatts(exportWatts));
+                "start",
+                formatTime(startMillis),
+                "end",
+                formatTime(endMillis),
+                "importLimitKw",
+                toKilowatts(importWatts),
+                "exportLimitKw",
+                toKilowatts(exportWatts),
+                "replace",
+                true);
         return postToMarket(marketId, "limits", body, values);
     }
 

@@ -33,6 +33,7 @@ final class MarketSearch {
     private enum State {
         PENDING,
         CUT_OFF,
+        OVERLOADED,
         ROOT
     }
 
@@ -127,7 +128,8 @@ final class MarketSearch {
 
     private boolean matchesState(MarketOverview market) {
         return (state != State.PENDING || market.changeStatus().isPending())
-                && (state != State.CUT_OFF || market.cutOff());
+                && (state != State.CUT_OFF || market.cutOff())
+                && (state != State.OVERLOADED || market.changeStatus().overload() != null);
     }
 
     private static @Nullable String readId(Field field) {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
@@ -16,7 +17,8 @@ final class OperatorRoutes {
     private OperatorRoutes() {}
 
     static void addTo(Gateway gateway) {
-        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/limits", createChangeHandler(RequestBodies::readLimit));
+        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/limits", OperatorRoutes::setLimits);
+        gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/limits", OperatorRoutes::listLimits);
         gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/margin", createChangeHandler(RequestBodies::readMargin));
         gateway.add(
                 HttpMethod.POST, "/v1/markets/{marketId}/base-load", createChangeHandler(RequestBodies::readBaseLoad));
@@ -30,6 +32,23 @@ final class OperatorRoutes {
         return (request, client) -> client.getOperations()
                 .apply(bodyReader.apply(request.getPathId("marketId"), request.parseJsonBody()))
                 .thenCompose(applied -> getChangeStatus(request, client));
+    }
+
+    private static CompletableFuture<Response> setLimits(Request request, GridClient client) {
+        Operation.SetLimit limit = RequestBodies.readLimit(request.getPathId("marketId"), request.parseJsonBody());
+        // The market itself ignores a replacement that has ended, because a scenario may send one late.
+        CompletableFuture<Void> validated = limit.replace() && limit.endMillis() < Limits.MAX_TIME_MILLIS
+                ? client.getQueries().getClock().thenAccept(clock -> limit.checkNotEnded(clock.readingMillis()))
+                : CompletableFuture.allOf();
+        return validated
+                .thenCompose(valid -> client.getOperations().apply(limit))
+                .thenCompose(applied -> listLimits(request, client));
+    }
+
+    private static CompletableFuture<Response> listLimits(Request request, GridClient client) {
+        return client.getQueries()
+                .getMarket(request.getPathId("marketId"))
+                .thenApply(market -> Response.json(LimitsJson.of(market)));
     }
 
     private static CompletableFuture<Response> getChangeStatus(Request request, GridClient client) {

@@ -8,6 +8,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
@@ -53,13 +54,25 @@ final class RequestBodies {
 
     /** Reads a limit change. An absent start or end leaves that side of the interval open. */
     static Operation.SetLimit readLimit(String marketId, Field body) {
-        body.asObject("start", "end", "importLimitKw", "exportLimitKw");
+        body.asObject("start", "end", "importLimitKw", "exportLimitKw", "replace");
         long startMillis = body.get("start").asTimeMillisOrElse(0);
         long endMillis = body.get("end").asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
-        long importWatts = readNodeWatts(body.get("importLimitKw"));
-        long exportWatts = readNodeWatts(body.get("exportLimitKw"));
+        long importWatts = readLimitWatts(body.get("importLimitKw"));
+        long exportWatts = readLimitWatts(body.get("exportLimitKw"));
+        if (importWatts == ScheduledLimit.UNCHANGED && exportWatts == ScheduledLimit.UNCHANGED) {
+            throw body.get("importLimitKw").reject("expected it, exportLimitKw or both");
+        }
+        boolean replace = body.get("replace").isPresent() && body.get("replace").asBoolean();
         return body.get("end")
-                .validate(() -> new Operation.SetLimit(marketId, startMillis, endMillis, importWatts, exportWatts));
+                .validate(() ->
+                        new Operation.SetLimit(marketId, startMillis, endMillis, importWatts, exportWatts, replace));
+    }
+
+    private static long readLimitWatts(Field kilowatts) {
+        if (!kilowatts.isPresent()) {
+            return ScheduledLimit.UNCHANGED;
+        }
+        return kilowatts.hasText("normal") ? ScheduledLimit.NORMAL : readNodeWatts(kilowatts);
     }
 
     static Operation.SetMargin readMargin(String marketId, Field body) {

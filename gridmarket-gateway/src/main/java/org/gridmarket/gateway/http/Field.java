@@ -92,6 +92,15 @@ public final class Field {
         return value.textValue();
     }
 
+    public boolean hasText(String text) {
+        return text.equalsIgnoreCase(value.textValue());
+    }
+
+    public boolean asBoolean() {
+        require(value.isBoolean(), "expected true or false");
+        return value.booleanValue();
+    }
+
     public String asId() {
         String id = asText();
         return validate(() -> {

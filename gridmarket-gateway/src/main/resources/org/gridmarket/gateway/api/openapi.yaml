@@ -184,7 +184,7 @@ paths:
         - name: state
           in: query
           description: Selects markets with a pending change, with an overdue parent, or with no parent.
-          schema: {type: string, enum: [pending, cut_off, root]}
+          schema: {type: string, enum: [overloaded, pending, cut_off, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend.
@@ -279,9 +279,18 @@ paths:
   /v1/markets/{marketId}/limits:
     parameters:
       - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listLimits
+      summary: Returns the normal ratings and the scheduled limits.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: setLimits
-      summary: Sets both limits for an interval.
+      summary: Schedules a limit, which supersedes the one with the same period. Where limits overlap, the lowest applies.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LimitChange"}}}
@@ -289,7 +298,7 @@ paths:
         "200":
           description: Success.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/margin:
     parameters:
@@ -749,7 +758,7 @@ components:
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         pricePerMwh: {type: number}
-        peakLoadingPercent: {type: number}
+        peakLoadingPercent: {type: number, description: "Saturates at 999.9."}
         change: {$ref: "#/components/schemas/ChangeStatus"}
     MarketPage:
       type: object
@@ -837,16 +846,41 @@ components:
         status: {type: string, enum: [pending, effective]}
         requestedVersion: {type: integer, format: int64}
         effectiveVersion: {type: integer, format: int64}
-        excessKw: {type: number}
+        excessKw: {type: number, description: "The larger of the overload and the commitments still to be removed."}
         unreachableChildIds: {type: array, items: {type: string}}
+        overload: {$ref: "#/components/schemas/Overload"}
+    Overload:
+      type: object
+      description: The largest flow beyond a limit in the horizon.
+      required: [direction, slotStart, excessKw]
+      properties:
+        direction: {type: string, enum: [import, export]}
+        slotStart: {type: string, format: date-time}
+        excessKw: {type: number}
+    Limits:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ChangeStatus"}]
+      required: [normalImportLimitKw, normalExportLimitKw, limits]
+      properties:
+        normalImportLimitKw: {type: number}
+        normalExportLimitKw: {type: number}
+        limits: {type: array, items: {$ref: "#/components/schemas/ScheduledLimit"}}
+    ScheduledLimit:
+      type: object
+      required: [direction, limitKw, start]
+      properties:
+        direction: {type: string, enum: [import, export]}
+        limitKw: {type: number}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
     LimitChange:
       type: object
-      required: [importLimitKw, exportLimitKw]
       properties:
         start: {type: string, format: date-time, description: "Default: now."}
         end: {type: string, format: date-time, description: "Default: no end."}
-        importLimitKw: {type: number}
-        exportLimitKw: {type: number}
+        importLimitKw: {type: [number, string], description: "normal removes the limit. Default: unchanged."}
+        exportLimitKw: {type: [number, string], description: "normal removes the limit. Default: unchanged."}
+        replace: {type: boolean, description: "Supersedes every earlier limit inside the period."}
     MarginChange:
       type: object
       required: [marginKw]

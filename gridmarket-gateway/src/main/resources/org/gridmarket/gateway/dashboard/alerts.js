@@ -1,26 +1,32 @@
-// Failed nodes, unavailable shards, cut-off markets and pending changes of limit.
+// Failed nodes, unavailable shards, overloaded or cut-off markets and pending changes of limit.
 
 import { getJson, searchMarkets } from "./api.js";
 import { createMarketLink, createNote } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatNumber, formatPower } from "./format.js";
+import { formatDateTime, formatNumber, formatPower } from "./format.js";
 
 const MAX_ALERTS_PER_KIND = 4;
 const MAX_LISTED_IDS = 5;
 
 export async function loadAlerts() {
-  const [cutOff, pending] = await Promise.all(
-    ["cut_off", "pending"].map((state) => searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND })),
+  const [overloaded, cutOff, pending] = await Promise.all(
+    ["overloaded", "cut_off", "pending"].map((state) =>
+      searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND }),
+    ),
   );
   const alerts = [
     ...(await loadClusterAlerts()),
     cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
+    ...overloaded.markets.map(createOverloadAlert),
+    createOverflowNote(overloaded, "overloaded"),
     ...cutOff.markets.map(createCutOffAlert),
     createOverflowNote(cutOff, "cut off"),
     ...pending.markets.map(createPendingAlert),
     createOverflowNote(pending, "pending"),
   ];
-  return alerts.some(Boolean) ? alerts : [createAlert("normal", "No market is cut off, and no derating is pending.")];
+  return alerts.some(Boolean)
+    ? alerts
+    : [createAlert("normal", "No market is overloaded or cut off, and no derating is pending.")];
 }
 
 async function loadClusterAlerts() {
@@ -38,7 +44,30 @@ async function loadClusterAlerts() {
 
 /** @param {Market} market */
 export function createMarketAlerts(market) {
-  return [market.cutOff && createCutOffAlert(market), market.change.status === "pending" && createPendingAlert(market)];
+  return [market.cutOff && createCutOffAlert(market), ...createChangeAlerts(market.marketId, market.change)];
+}
+
+/**
+ * @param {string} marketId
+ * @param {ChangeStatus} change
+ */
+export function createChangeAlerts(marketId, change) {
+  return [
+    createOverloadAlert({ marketId, change }),
+    change.status === "pending" && createPendingAlert({ marketId, change }),
+  ];
+}
+
+/** @param {{marketId: string, change: ChangeStatus}} market */
+function createOverloadAlert({ marketId, change: { overload } }) {
+  return (
+    overload &&
+    createAlert(
+      "critical",
+      createMarketLink(marketId),
+      ` exceeds its ${overload.direction} limit by ${formatPower(overload.excessKw)} on ${formatDateTime(overload.slotStart)}.`,
+    )
+  );
 }
 
 /**
@@ -66,7 +95,7 @@ function createCutOffAlert({ marketId, boundaryAgeMillis }) {
   );
 }
 
-/** @param {Market} market */
+/** @param {{marketId: string, change: ChangeStatus}} market */
 function createPendingAlert({ marketId, change }) {
   return createAlert(
     "warning",

@@ -26,7 +26,20 @@ interface Market extends MarketIdentity {
   exportLimitKw: number;
   pricePerMwh: number;
   peakLoadingPercent: number;
-  change: { status: "pending" | "effective"; excessKw: number; unreachableChildIds: string[] };
+  change: ChangeStatus;
+}
+
+interface ChangeStatus {
+  status: "pending" | "effective";
+  excessKw: number;
+  unreachableChildIds: string[];
+  overload?: { direction: Direction; slotStart: string; excessKw: number };
+}
+
+interface Limits extends ChangeStatus {
+  normalImportLimitKw: number;
+  normalExportLimitKw: number;
+  limits: { direction: Direction; limitKw: number; start: string; end?: string }[];
 }
 
 interface MarketPage {

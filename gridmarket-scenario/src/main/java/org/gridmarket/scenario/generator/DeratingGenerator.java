@@ -57,7 +57,8 @@ final class DeratingGenerator {
                         startMillis,
                         endMillis,
                         direction == Direction.IMPORT ? deratedWatts : node.importLimitWatts(),
-                        direction == Direction.EXPORT ? deratedWatts : node.exportLimitWatts()));
+                        direction == Direction.EXPORT ? deratedWatts : node.exportLimitWatts(),
+                        /* replace= */ true));
     }
 
     private long sumPeakBaseWatts(NetworkNode node, long startMillis, long endMillis) {

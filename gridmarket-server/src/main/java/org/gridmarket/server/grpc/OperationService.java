@@ -94,7 +94,7 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                                 ? response.toBuilder().setError(error).build()
                                 : response);
             }
-            batch.addOperations(operation.toByteString());
+            batch.addOperations(addDefaults(operation).toByteString());
         }
         return offerBatch(leader, batch.build());
     }
@@ -106,6 +106,17 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     "the operation queue of shard " + leader.getReplica().getShardId() + " is full");
         }
         return result;
+    }
+
+    /** In the log, a limit without {@code replace} is one of 0.1.0, which replaces. */
+    private static OperationProto.Operation addDefaults(OperationProto.Operation operation) {
+        if (!operation.hasSetLimit()) {
+            return operation;
+        }
+        OperationProto.SetLimit limit = operation.getSetLimit();
+        return operation.toBuilder()
+                .setSetLimit(limit.toBuilder().setReplace(limit.getReplace()))
+                .build();
     }
 
     private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {

@@ -4,9 +4,11 @@ import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.replication.ReplicationException;
@@ -44,6 +46,14 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
 
     private static void addCounts(Samples samples, List<MarketOverview> markets) {
         samples.addGauge("markets", "Markets of the shard", markets.size());
+        LongSummaryStatistics overloads = markets.stream()
+                .map(market -> market.changeStatus().overload())
+                .filter(Objects::nonNull)
+                .mapToLong(ChangeStatus.Overload::excessWatts)
+                .summaryStatistics();
+        samples.addGauge(
+                "overloaded.markets", "Markets with a flow beyond a limit in the horizon", overloads.getCount());
+        samples.addGauge("max.excess.watts", "The largest flow beyond a limit", Math.max(0, overloads.getMax()));
         samples.addGauge(
                 "cut.off.markets",
                 "Markets whose parent's signals are overdue",

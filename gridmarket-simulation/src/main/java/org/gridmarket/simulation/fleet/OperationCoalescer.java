@@ -44,7 +44,8 @@ final class OperationCoalescer {
                         range.lowerEndpoint(),
                         range.upperEndpoint(),
                         limit.importLimitWatts(),
-                        limit.exportLimitWatts()));
+                        limit.exportLimitWatts(),
+                        /* replace= */ true));
             }
         }));
         supplyByRootId.forEach((rootId, slots) -> {

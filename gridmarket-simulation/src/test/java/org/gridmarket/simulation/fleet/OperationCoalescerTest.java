@@ -28,10 +28,12 @@ class OperationCoalescerTest {
 
     @Test
     void removesTheSupersededPartOfALimit() {
-        coalescer.addOperation(new SetLimit("feeder", 0, 30, 1, 1));
-        coalescer.addOperation(new SetLimit("feeder", 10, 20, 2, 2));
+        coalescer.addOperation(new SetLimit("feeder", 0, 30, 1, 1, /* replace= */ true));
+        coalescer.addOperation(new SetLimit("feeder", 10, 20, 2, 2, /* replace= */ true));
 
         assertThat(coalescer.listOperations(10))
-                .containsExactly(new SetLimit("feeder", 10, 20, 2, 2), new SetLimit("feeder", 20, 30, 1, 1));
+                .containsExactly(
+                        new SetLimit("feeder", 10, 20, 2, 2, /* replace= */ true),
+                        new SetLimit("feeder", 20, 30, 1, 1, /* replace= */ true));
     }
 }

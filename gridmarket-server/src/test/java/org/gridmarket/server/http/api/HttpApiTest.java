@@ -395,6 +395,31 @@ class HttpApiTest {
     }
 
     @Test
+    void limitWithoutPeriodKeepsPlannedOutage() {
+        String limits = "/v1/markets/south/limits";
+        api.post(limits, "{'exportLimitKw': 3, 'start': '2030-01-16T09:00:00Z', 'end': '2030-01-16T10:00:00Z'}");
+        api.post(limits, "{'exportLimitKw': 150}");
+        assertThat(api.get(limits).findValuesAsText("limitKw")).containsExactly("150.000", "3.000");
+        assertThat(api.get("/v1/markets/south")
+                        .at("/slots/32/exportFlow/limitKw")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(api.post(limits, "{'exportLimitKw': 'normal'}").findValuesAsText("limitKw"))
+                .containsExactly("3.000");
+        assertThat(api.post(limits, "{'exportLimitKw': 'normal', 'replace': true}")
+                        .get("limits"))
+                .isEmpty();
+        api.call(400, "POST", limits, "{}");
+        for (boolean replace : List.of(false, true)) {
+            api.call(
+                    400,
+                    "POST",
+                    limits,
+                    "{'exportLimitKw': 3, 'end': '2030-01-15T16:00:00Z', 'replace': " + replace + "}");
+        }
+    }
+
+    @Test
     void streamsEventsAfterLastEventId() {
         String device = enrolDevice("streamed", "north-1");
         api.post(device + "/commands", formatCancel(1));
