@@ -20,3 +20,6 @@ The alternatives were reasoned about, not built.
 Rules aggregate away `instance`, so a change of leader does not restart their `for`. Each rule has a promtool case in which it
 is silent and then fires. Those cases invent their input, so a cluster test also checks that a running node exports every name
 in the rules.
+
+Prometheus 2.42 also scraped three TLS nodes with these rules. Killing one made only `GridmarketNodeDown` active. Restarting a second
+with an empty disk added both leader alerts, `GridmarketReplicaNotReady` and, for its four replicas, `GridmarketReplicaWaitsForOperator`.

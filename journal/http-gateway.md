@@ -89,3 +89,6 @@ A cursor has a position for each shard: about 130 bytes with 12 shards and 12 kB
 outweigh the event. As the `id` of every thousandth, a reconnecting client would repeat events. A message therefore holds up to
 1,000 events and one cursor, and Server-Sent Events deliver a message whole or not at all. A slow reader pauses the
 subscription at 2,048 queued events, through the class that the gRPC gateway uses.
+
+In one run on three TLS nodes, 40 batches of 4,000 commands took 71 to 240 ms each after a first of 721 ms. A reader that stalled
+for 4 s, and whose node was killed, received all 160,000 events once and in order.
