@@ -49,8 +49,9 @@ final class CompressedSegment {
         }
     }
 
-    /** Returns the records of the block that holds {@code position}. */
-    static RecordBuffer readBlock(BlockFile file, History.Segment segment, long position) throws IOException {
+    /** Returns the records of the block that holds {@code position}, as far as they start before {@code limitPosition}. */
+    static RecordBuffer readBlock(BlockFile file, History.Segment segment, long position, long limitPosition)
+            throws IOException {
         BlockIndex index = file.index();
         int result = Collections.binarySearch(index.getPositionsList(), position);
         int blockIndex = result >= 0 ? result : -result - 2;
@@ -60,7 +61,7 @@ final class CompressedSegment {
         EventColumns events = new EventColumns(block);
         long startPosition = index.getPositions(blockIndex);
         RecordBuffer records = new RecordBuffer(startPosition, (int) (endPosition - startPosition));
-        while (records.getEndPosition() < endPosition) {
+        while (records.getEndPosition() < Math.min(endPosition, limitPosition)) {
             RecordKind kind = KINDS[(int) block.transferUnsigned(Column.RECORD_KIND, 0)];
             long previousPosition = transferLink(block, records.getEndPosition(), 0);
             if (kind.isEvent()) {

@@ -23,6 +23,7 @@ public final class HistoryReader implements Closeable {
     private final int readBytes;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowPosition;
+    private boolean windowStartsAtRecord;
     private @Nullable FileChannel channel;
     private @Nullable Path channelFile;
     private @Nullable CompactedSegment compacted;
@@ -88,7 +89,11 @@ public final class HistoryReader implements Closeable {
         } catch (ExpiredEventsException exception) {
             return true;
         } catch (InvalidRecordException exception) {
-            for (long next = history.getSegment(position).startPosition(); next <= position; next = getNextPosition()) {
+            loadWindow(position, 1);
+            long startPosition = windowStartsAtRecord
+                    ? windowPosition
+                    : history.getSegment(position).startPosition();
+            for (long next = startPosition; next <= position; next = getNextPosition()) {
                 seek(next);
             }
             return false;
@@ -173,9 +178,16 @@ public final class HistoryReader implements Closeable {
         if (compressed == null || !compressed.path().equals(segment.file())) {
             compressed = BlockFile.open(segment.file());
         }
-        RecordBuffer records = CompressedSegment.readBlock(compressed, segment, position);
+        // A chain leads backward, so it needs nothing after its record.
+        boolean isForward = window.limit() > 0 && position >= windowPosition;
+        RecordBuffer records = CompressedSegment.readBlock(
+                compressed,
+                segment,
+                position,
+                isForward ? Long.MAX_VALUE : position + Math.max(requiredBytes, readBytes));
         window = records.getBytes();
         windowPosition = records.getStartPosition();
+        windowStartsAtRecord = true;
         if (position + requiredBytes > records.getEndPosition()) {
             throw new InvalidRecordException(segment.file(), position);
         }
@@ -198,6 +210,7 @@ public final class HistoryReader implements Closeable {
                 ? ByteBuffer.allocate(length)
                 : window.clear().limit(length);
         windowPosition = position;
+        windowStartsAtRecord = false;
         while (window.hasRemaining()) {
             if (channel.read(window, fileOffset + window.position()) < 0) {
                 window.limit(0);
