@@ -42,3 +42,17 @@ shards while the other cell kept its data. All markets had resumed at the first 
 ## What it cannot do
 
 A lost fill is still followed by its device, and no market knows of it. Only the clients can repair that.
+
+## A child that the recovery forgot
+
+A recovered parent reconciled with the children in its own state. An independent check lost an `add-feeder` whose feeder lay in
+another cell: the parent granted its headroom again, and 280 kW was firm under 200 kW.
+
+| Source of the list of children | Why it is not enough |
+|---|---|
+| The control state | It is usually in the same cell, and loses the same change |
+| The child's next summary | A child that is cut off sends none, and a timeout must free nothing |
+| **Every shard's list of markets** | Kept. It also repairs the control state |
+
+A recovering parent also adopts any child whose summary arrives, which covers a cell that the control state has lost too, unless
+that cell is cut off. The price is that a recovery waits for every cell. I had assumed that it needed only the parent's own peers.

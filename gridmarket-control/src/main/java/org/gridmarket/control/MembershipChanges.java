@@ -13,6 +13,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
@@ -56,6 +57,16 @@ public final class MembershipChanges {
             throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
         }
         return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+    }
+
+    /** Adds the markets that a recovery of the control shard has lost. */
+    public static ControlChange restoreMarkets(ControlView view, List<MarketAssignment> markets) {
+        List<MarketAssignment> lost = markets.stream()
+                .filter(market -> view.findMarket(market.getMarket().getId()) == null)
+                .toList();
+        return lost.isEmpty()
+                ? ControlChanges.NONE
+                : ControlChanges.startChange(view).addAllMarkets(lost).build();
     }
 
     public static ControlChange resume(ControlView view, PauseReference pause) {

@@ -370,6 +370,10 @@ public final class Link {
         return recovery.phase != RecoveryPhase.SYNCHRONIZING && recovery.peerPhase != RecoveryPhase.SYNCHRONIZING;
     }
 
+    public boolean isRecovering() {
+        return recovery.phase != RecoveryPhase.NONE;
+    }
+
     public boolean isPeerRecovering() {
         return recovery.peerPhase != RecoveryPhase.NONE;
     }

@@ -60,6 +60,9 @@ final class Market {
     /** Whether the running snapshot still needs this market's state. */
     boolean snapshotPending;
 
+    /** Whether lost entries may have added children that this market does not know. */
+    boolean mayLackChildren;
+
     Market(NetworkNode node, List<String> ancestorIds, ShardContext context) {
         this.node = node;
         this.ancestorIds = ancestorIds;
@@ -101,6 +104,10 @@ final class Market {
 
     Allocator getAllocator() {
         return allocator;
+    }
+
+    boolean isOpen() {
+        return open;
     }
 
     boolean isRecovering() {
@@ -182,6 +189,7 @@ final class Market {
 
     void open() {
         open = true;
+        mayLackChildren = false;
         applyForecastChange();
         allocator.review();
     }
@@ -366,6 +374,7 @@ final class Market {
         nextReviewMillis = codec.transfer(nextReviewMillis);
         if (codec.getVersion() > 1) {
             relief.transfer(codec);
+            mayLackChildren = codec.transfer(mayLackChildren);
         }
     }
 }

@@ -13,7 +13,7 @@ import org.gridmarket.core.time.Horizon;
 /**
  * Returns a market to trading after its shard lost committed entries, by a restore or a forced recovery.
  *
- * <p>The market first learns the granted and released totals from its parent and every child. It then brings its
+ * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted and released totals from its parent and every child. It then brings its
  * exposure inside the allowance that remains. It resumes only after its parent has: if both lost the same release, only
  * an ancestor can see that the headroom is now held twice.
  */
@@ -23,6 +23,7 @@ final class MarketRecovery {
     /** @param versionCount more versions of any kind than the lost entries can have issued */
     static void beginRecovery(Market market, long versionCount) {
         market.prepareForChange();
+        market.mayLackChildren = market.isOpen() && !market.isFeeder();
         listLinks(market).forEach(link -> link.beginRecovery(versionCount));
         market.getBoundary().getCapacity().skipForecastVersions(versionCount);
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
@@ -33,7 +34,14 @@ final class MarketRecovery {
         Boundary boundary = market.getBoundary();
         capFloors(boundary);
         List<Link> links = listLinks(market);
-        if (!links.stream().allMatch(Link::isSynchronized)) {
+        for (Link link : links) {
+            if (!link.isRecovering()) {
+                // The child has joined during the recovery, and may already hold an allowance.
+                link.beginRecovery(boundary.getHorizon().getClock().getMarketMillis());
+                enterPhase(market, RecoveryPhase.SYNCHRONIZING);
+            }
+        }
+        if (market.mayLackChildren || !links.stream().allMatch(Link::isSynchronized)) {
             return;
         }
         if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {

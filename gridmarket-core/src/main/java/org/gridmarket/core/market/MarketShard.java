@@ -149,6 +149,13 @@ public final class MarketShard {
     public void deliver(List<MarketMessage> messages) {
         for (MarketMessage message : messages) {
             Market market = markets.find(message.recipientId());
+            if (market != null
+                    && market.isRecovering()
+                    && !market.isFeeder()
+                    && market.findLink(message.senderId()) == null) {
+                // Only a child sends to a market that does not know it.
+                apply(new Operation.AddChild(message.recipientId(), message.senderId()));
+            }
             Link link = market == null ? null : market.findLink(message.senderId());
             if (market != null && link != null) {
                 market.receive(link, Update.decode(message.payload()));

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -42,6 +43,25 @@ public final class ShardQueries {
         return (int) Arrays.stream(markets.listParentsFirst())
                 .filter(Market::isRecovering)
                 .count();
+    }
+
+    /** Returns the recovering parents that wait for an {@link Operation.OpenMarket} to declare their children complete. */
+    public List<String> listUnconfirmedParentIds() {
+        return Arrays.stream(markets.listParentsFirst(), 0, markets.getParentCount())
+                .filter(market -> market.mayLackChildren)
+                .map(market -> market.getNode().id())
+                .toList();
+    }
+
+    public List<String> listChildIds(String marketId) {
+        return markets.get(marketId).listChildIds();
+    }
+
+    public List<NetworkNode> listOpenNodes() {
+        return Arrays.stream(markets.listParentsFirst())
+                .filter(Market::isOpen)
+                .map(Market::getNode)
+                .toList();
     }
 
     public long getQuoteVersion() {

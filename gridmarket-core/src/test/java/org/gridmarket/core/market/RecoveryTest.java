@@ -15,6 +15,8 @@ import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.Side;
@@ -22,12 +24,48 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls shards back to earlier snapshots. Flows come from the markets' schedules, because the lost events no longer count. */
 class RecoveryTest {
     private static final int LIMIT_WATTS = 10_000;
 
     private TestGrid grid;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void parentGrantsNothingUntilItKnowsAChildWhoseAdditionWasLost(boolean isChildCutOff) {
+        createGrid(0, 0, 0, 1);
+        Runnable rollback = prepareRollback("substation", false);
+        grid.addMarket(
+                new Operation.AddMarket(
+                        new NetworkNode("added", "substation", NodeKind.FEEDER, LIMIT_WATTS, LIMIT_WATTS),
+                        List.of("gsp", "substation"),
+                        List.of()),
+                1);
+        grid.apply(new Operation.OpenMarket("added"));
+        grid.apply(new Operation.AddChild("substation", "added"));
+        grid.enrolDevice(TestGrid.createDevice("e", "added"));
+        placeAndClear("e", buy(4000));
+        assertThat(sumWatts(1, "e")).isEqualTo(8000);
+
+        rollback.run();
+        grid.applyInput(grid.getShard("substation"), MarketShard::beginRecovery);
+        if (isChildCutOff) {
+            grid.getNetwork().isolateMarket("added");
+        }
+        placeAndClear("a", buy(5000));
+        assertThat(sumWatts(1, "a")).isZero();
+
+        grid.apply(new Operation.AddChild("substation", "added"));
+        grid.apply(new Operation.OpenMarket("gsp"));
+        grid.apply(new Operation.OpenMarket("substation"));
+        grid.getNetwork().clearFaults();
+        grid.runTicks(80);
+
+        assertThat(sumWatts(1, "e")).isEqualTo(8000);
+        assertThat(sumWatts(1, "a")).isEqualTo(2000);
+    }
 
     @ParameterizedTest
     @CsvSource({"true, 0", "false, 5000"})
@@ -178,6 +216,10 @@ class RecoveryTest {
             shard.rollBack(snapshot);
             if (recovers) {
                 grid.applyInput(shard, MarketShard::beginRecovery);
+                shard.getEngine()
+                        .getQueries()
+                        .listUnconfirmedParentIds()
+                        .forEach(parentId -> grid.apply(new Operation.OpenMarket(parentId)));
             }
         };
     }

@@ -29,16 +29,13 @@ import org.gridmarket.shard.ShardView;
  */
 final class DeviceReservations implements EnrolmentGuard {
     private final Supplier<ControlView> views;
-    private final Function<NodeRequest, CompletableFuture<NodeResponse>> sender;
+    private final LeaderSender sender;
     private final Executor executor;
     private final Multiset<Reservation> reservations = ConcurrentHashMultiset.create();
 
     private record Reservation(int shardId, String deviceId) {}
 
-    DeviceReservations(
-            Supplier<ControlView> views,
-            Function<NodeRequest, CompletableFuture<NodeResponse>> sender,
-            Executor executor) {
+    DeviceReservations(Supplier<ControlView> views, LeaderSender sender, Executor executor) {
         this.views = views;
         this.sender = sender;
         this.executor = executor;
@@ -60,11 +57,12 @@ final class DeviceReservations implements EnrolmentGuard {
         reservations.addAll(reserved);
         List<CompletableFuture<NodeResponse>> responses = view.getMarketShardIds().stream()
                 .filter(otherId -> otherId != shardId)
-                .map(otherId -> askLeader(
+                .map(otherId -> sender.askLeader(
                         view.getReplicaNodeIds(otherId),
-                        DeviceSearch.newBuilder()
-                                .setShardId(otherId)
-                                .addAllDeviceIds(deviceIds)
+                        NodeRequest.newBuilder()
+                                .setFindDevices(DeviceSearch.newBuilder()
+                                        .setShardId(otherId)
+                                        .addAllDeviceIds(deviceIds))
                                 .build()))
                 .toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
@@ -99,16 +97,6 @@ final class DeviceReservations implements EnrolmentGuard {
             }
         }
         return response.build();
-    }
-
-    private CompletableFuture<NodeResponse> askLeader(List<String> nodeIds, DeviceSearch search) {
-        CompletableFuture<NodeResponse> response = sender.apply(NodeRequest.newBuilder()
-                .setNodeId(nodeIds.get(0))
-                .setFindDevices(search)
-                .build());
-        return nodeIds.size() == 1
-                ? response
-                : response.exceptionallyCompose(failure -> askLeader(nodeIds.subList(1, nodeIds.size()), search));
     }
 
     private Map<String, String> mergeResponses(ControlView view, List<CompletableFuture<NodeResponse>> responses) {

@@ -26,6 +26,7 @@ import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.server.grpc.EnrolmentGuard;
 import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.rpc.CallExecutors;
 
 /** Both ends of a {@link NodeRequest}. A request to the node itself bypasses the transport. */
@@ -100,6 +101,13 @@ public final class NodeRequests implements AutoCloseable {
             case FIND_DEVICES -> {
                 DeviceSearch search = request.getFindDevices();
                 return reservations.findDevices(shards.requireLeader(search.getShardId()), search.getDeviceIdsList());
+            }
+            case LIST_MARKETS_SHARD_ID -> {
+                ShardLeader leader = shards.requireLeader(request.getListMarketsShardId());
+                return leader.getReplica()
+                        .getLog()
+                        .requestReadBarrier()
+                        .thenApplyAsync(index -> RecoveryCensus.describeMarkets(leader), executor);
             }
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
             case SET_PAUSED ->

@@ -53,6 +53,7 @@ import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
+import org.gridmarket.server.maintenance.RecoveryCensus;
 import org.gridmarket.server.monitoring.CertificateMetrics;
 import org.gridmarket.server.monitoring.CurtailmentCounter;
 import org.gridmarket.server.monitoring.MarketMetrics;
@@ -132,6 +133,7 @@ public final class Node {
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
+        addComponent(new RecoveryCensus(control.createProposer(), shards, nodeRequests));
         addComponent(new MoveSupervisor(cache, control, transport, shards));
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, nodeRequests, shards, client);
