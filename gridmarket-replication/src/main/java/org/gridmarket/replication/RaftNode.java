@@ -20,10 +20,12 @@ import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
+import org.gridmarket.replication.raft.LeaderMonitor;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
 import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.raft.ScheduledTimerFactory;
 import org.gridmarket.replication.raft.SnapshotTransfer;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.ReportSet;
@@ -71,11 +73,13 @@ final class RaftNode<C> {
             stateMachine.restore(null);
         }
         NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-        if (!node.init(RaftSettings.createNodeOptions(context, endpoint, driver))) {
+        if (!ScheduledTimerFactory.initializeNode(
+                node, RaftSettings.createNodeOptions(context, endpoint, driver), endpoint)) {
             throw new IOException("cannot start Raft for group " + context.groupId());
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
+        endpoint.getLeaderMonitor().startChecks();
         transfers.startChecks();
     }
 
@@ -179,6 +183,15 @@ final class RaftNode<C> {
 
     void releaseIdleSnapshot() {
         snapshotOffer.releaseIfIdle();
+    }
+
+    LeaderMonitor getLeaderMonitor() {
+        return endpoint.getLeaderMonitor();
+    }
+
+    /** Returns no node unless this replica leads. Takes no lock. */
+    List<String> listFollowerIds() {
+        return node.isLeader(false) ? endpoint.listFollowerIds() : List.of();
     }
 
     @Nullable

@@ -153,6 +153,12 @@ final class Replica<C> implements ReplicatedLog<C> {
                 });
     }
 
+    /** Returns null unless Raft is running. */
+    @Nullable
+    RaftNode<C> findNode() {
+        return run.getNode();
+    }
+
     @Override
     public @Nullable String getLeaderHint() {
         RaftNode<C> node = run.getNode();

@@ -2,17 +2,23 @@ package org.gridmarket.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftMessages;
@@ -23,6 +29,11 @@ import org.gridmarket.replication.transport.NodeTransport;
 /** Runs the replicas of one node over its transport. */
 public final class ReplicationHost implements AutoCloseable {
     private static final int MAX_CONCURRENT_PEER_READS = 64;
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    /** The only one-way message of {@link ChannelType#RAFT}. */
+    static final ByteString STARVATION_NOTICE = ByteString.EMPTY;
 
     static {
         SignalGuard.initializeLibrary();
@@ -32,6 +43,8 @@ public final class ReplicationHost implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, Replica<?>> replicas = new ConcurrentHashMap<>();
     private final LeadershipBackoff backoff = new LeadershipBackoff();
+    private final StarvationDetector starvation = new StarvationDetector(System.nanoTime(), SYSTEM.getProcessCpuTime());
+    private final Future<?> starvationChecks;
     private final Semaphore peerReadPermits = new Semaphore(MAX_CONCURRENT_PEER_READS);
     /** Bounded by {@link #peerReadPermits} plus a few snapshot tasks for each replica. It has no threads when idle. */
     private final ExecutorService workers =
@@ -46,6 +59,13 @@ public final class ReplicationHost implements AutoCloseable {
         transport.setRequestHandler(
                 ChannelType.SNAPSHOT,
                 (senderId, payload) -> handleSnapshotRead(SnapshotReadRequest.parseFrom(payload)));
+        transport.setMessageHandler(ChannelType.RAFT, (senderId, payload) -> handleStarvationNotice(senderId));
+        transport.setDisconnectHandler(
+                peerId -> streamNodes().forEach(node -> node.getLeaderMonitor().handleDisconnect(peerId)));
+        long intervalNanos = StarvationDetector.SAMPLE_INTERVAL_NANOS;
+        starvationChecks = transport
+                .getEventLoop()
+                .scheduleWithFixedDelay(this::checkStarvation, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     public ReplicationOptions getOptions() {
@@ -81,6 +101,33 @@ public final class ReplicationHost implements AutoCloseable {
         }
         replica.start();
         return replica;
+    }
+
+    private Stream<RaftNode<?>> streamNodes() {
+        return replicas.values().stream().flatMap(replica -> Stream.ofNullable(replica.findNode()));
+    }
+
+    /**
+     * Runs on the event loop, because each hand-off to another thread takes a starved process hundreds of milliseconds. An
+     * event loop that is too slow to send the notice sends no heartbeat either.
+     */
+    private void checkStarvation() {
+        long nowNanos = System.nanoTime();
+        if (starvation.recordSample(nowNanos, SYSTEM.getProcessCpuTime())) {
+            backoff.start(nowNanos);
+            for (Replica<?> replica : replicas.values()) {
+                RaftNode<?> node = replica.findNode();
+                for (String followerId : node == null ? List.<String>of() : node.listFollowerIds()) {
+                    transport.sendMessage(followerId, ChannelType.RAFT, STARVATION_NOTICE);
+                }
+            }
+        }
+    }
+
+    private void handleStarvationNotice(String senderId) {
+        if (starvation.isHealthy(System.nanoTime(), SYSTEM.getProcessCpuTime())) {
+            streamNodes().forEach(node -> node.getLeaderMonitor().handleStarvation(senderId));
+        }
     }
 
     private CompletableFuture<ByteString> handleRaftRequest(String senderId, ByteString payload) throws IOException {
@@ -123,6 +170,7 @@ public final class ReplicationHost implements AutoCloseable {
     /** Closes every open log, but not the transport. */
     @Override
     public synchronized void close() {
+        starvationChecks.cancel(false);
         replicas.values().forEach(Replica::close);
         workers.shutdown();
     }

@@ -24,7 +24,7 @@ public record ReplicationOptions(
         Duration maxLeaderLag) {
     /** The system properties {@code gridmarket.replication.<name>} override the values named here. */
     public static final ReplicationOptions DEFAULTS = new ReplicationOptions(
-            Duration.ofMillis(readProperty("electionTimeoutMillis", 1000)),
+            Duration.ofMillis(readProperty("electionTimeoutMillis", 700)),
             readProperty("snapshotLogBytes", 128L << 20),
             readProperty("snapshotEntryCount", 50_000),
             Duration.ofSeconds(readProperty(

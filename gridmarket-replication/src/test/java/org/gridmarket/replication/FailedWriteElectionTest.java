@@ -19,10 +19,11 @@ import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.ReplicaStorage;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The library never answers a query for the last log entry that is queued behind a failed write. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -31,8 +32,10 @@ import org.junit.jupiter.api.parallel.Isolated;
 class FailedWriteElectionTest {
     private static final String GROUP_ID = "failed-write";
 
-    @Test
-    void stopReleasesTheVoteHandlerAndTheElectionTimer(@TempDir Path directory) throws Exception {
+    /** Without a request for a vote, the query comes from the replica's own pre-vote. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stopReleasesTheVoteHandlerAndTheElectionTimer(boolean requestsVote, @TempDir Path directory) throws Exception {
         try (TestTransports transports = new TestTransports();
                 ReplicaStorage storage = ReplicaStorage.open(directory, "b", ReplicaStorage.MAX_SEGMENT_BYTES)) {
             ReplicaContext context = new ReplicaContext(
@@ -50,20 +53,24 @@ class FailedWriteElectionTest {
                     new RejoinGate(LogPosition.EMPTY, storage::getLastPosition),
                     new ListStateMachine(directory.resolve("history")),
                     new LeadershipBackoff());
-            CompletableFuture<ByteString> vote;
-            // The log's monitor delays the write until both queries wait behind it.
+            CompletableFuture<ByteString> vote = null;
+            // The log's monitor delays the write until the query waits behind it.
             synchronized (storage.log()) {
                 node.start();
                 node.handleRaftRequest("a", createAppendRequest());
-                vote = node.handleRaftRequest("c", createVoteRequest());
-                waitUntil(() -> "the handler and the timer query the log", () -> countQueryingThreads() == 2);
+                if (requestsVote) {
+                    vote = node.handleRaftRequest("c", createVoteRequest());
+                }
+                waitUntil(() -> "a thread queries the log", () -> countQueryingThreads() == 1);
                 FileUtils.deleteDirectory(directory.resolve("current/log").toFile());
             }
             assertThat(context.termination().join()).isInstanceOf(IOException.class);
 
             node.stop();
 
-            assertThat(vote).isCompletedExceptionally();
+            if (vote != null) {
+                assertThat(vote).isCompletedExceptionally();
+            }
             waitUntil(() -> "no thread still queries the log", () -> countQueryingThreads() == 0);
         }
     }

@@ -29,15 +29,9 @@ final class EndpointOptions extends NodeOptions {
         return ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
     }
 
-    /**
-     * The library reads this at every check of a follower's timer. It restarts that timer for any candidate of a later term,
-     * even one that it refuses, although such a candidate has deposed the leader and is unlikely to win.
-     */
+    /** The library reads this whenever it decides whether to request or grant a pre-vote. */
     @Override
     public int getElectionTimeoutMs() {
-        int timeoutMillis = super.getElectionTimeoutMs();
-        return endpoint.hasRefusedLatestCandidate()
-                ? timeoutMillis / RaftSettings.HEARTBEATS_PER_ELECTION_TIMEOUT
-                : timeoutMillis;
+        return endpoint.getLeaderMonitor().adjustElectionTimeout(super.getElectionTimeoutMs());
     }
 }

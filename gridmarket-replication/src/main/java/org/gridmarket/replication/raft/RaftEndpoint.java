@@ -47,8 +47,6 @@ public final class RaftEndpoint {
     /** Longer than a usual commit within a data centre, and shorter than a follower's garbage collection. */
     private static final long HEDGE_DELAY_MILLIS = 12;
 
-    private record LeaderContact(String leaderId, long receivedNanos) {}
-
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RejoinGate gate;
@@ -63,9 +61,7 @@ public final class RaftEndpoint {
 
     private final AppendDeferral deferral;
 
-    private volatile @Nullable LeaderContact leaderContact;
-    /** The term of a candidate that this replica refused, until it hears from a leader or grants a vote. Otherwise 0. */
-    private volatile long refusedTerm;
+    private final LeaderMonitor leaderMonitor;
 
     private volatile @Nullable Thread sleepingThread;
     private volatile long leaderCommitIndex;
@@ -79,6 +75,8 @@ public final class RaftEndpoint {
                 new PreVoteArbiter(context.transport().getNodeId(), context.electionTimeout(), System.nanoTime());
         this.executor = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-" + context.groupId(), true));
         executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        this.leaderMonitor = new LeaderMonitor(context, executor, () -> node.isLeader(false));
         this.deferral = new AppendDeferral(
                 hedge -> executor.schedule(hedge, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS),
                 () -> context.storage().getLastPosition().index());
@@ -86,11 +84,11 @@ public final class RaftEndpoint {
 
     /** Returns this node if it leads, or else the leader that was heard within the election timeout. Takes no lock. */
     public @Nullable String getLeaderId() {
-        if (node.isLeader(false)) {
-            return context.transport().getNodeId();
-        }
-        LeaderContact contact = leaderContact;
-        return contact != null && isRecent(contact.receivedNanos()) ? contact.leaderId() : null;
+        return node.isLeader(false) ? context.transport().getNodeId() : leaderMonitor.getLeaderId();
+    }
+
+    public LeaderMonitor getLeaderMonitor() {
+        return leaderMonitor;
     }
 
     /** Returns whether {@code peerId} has answered a request within the election timeout. Takes no lock. */
@@ -122,22 +120,15 @@ public final class RaftEndpoint {
         return executor;
     }
 
-    /** Returns whether the present term began with a candidate that this replica refused, and has no known leader. */
-    boolean hasRefusedLatestCandidate() {
-        return refusedTerm != 0 && refusedTerm == getTerm();
-    }
-
     private long getTerm() {
         return context.storage().vote().getState().getTerm();
     }
 
-    private boolean isRecent(long nanos) {
-        return System.nanoTime() - nanos < context.electionTimeout().toNanos();
-    }
-
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
         LockSupport.unpark(sleepingThread);
-        Runnable transmission = () -> transmitRequest(peerId, request, timeout, callback);
+        // The library gives a vote the adjusted election timeout, which can be zero.
+        Duration responseTimeout = request instanceof RequestVoteRequest ? context.electionTimeout() : timeout;
+        Runnable transmission = () -> transmitRequest(peerId, request, responseTimeout, callback);
         if (!(request instanceof AppendEntriesRequest append)) {
             deferral.sendDeferred();
             transmission.run();
@@ -287,8 +278,12 @@ public final class RaftEndpoint {
         if (!vote.getPreVote()) {
             return castVote(vote);
         }
+        if (node.isLeader(false)) {
+            // The library dates a leader's own lease from its slowest follower, and would let that follower depose it.
+            throw new IOException("the replica is the leader");
+        }
         int logOrder = candidatePosition.compareTo(context.storage().getLastPosition());
-        boolean couldWin = !hasLeader && logOrder >= 0;
+        boolean couldWin = (!hasLeader || leaderMonitor.isLeaderSuspected()) && logOrder >= 0;
         if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), logOrder > 0, System.nanoTime())) {
             throw new IOException("the replica is campaigning itself, and has the lower node id");
         }
@@ -299,10 +294,9 @@ public final class RaftEndpoint {
         boolean startsTerm = vote.getTerm() > getTerm();
         Message response = node.handleRequestVoteRequest(vote);
         if (response instanceof RequestVoteResponse result && result.getGranted()) {
-            refusedTerm = 0;
+            leaderMonitor.recordGrantedVote();
         } else if (startsTerm) {
-            refusedTerm = vote.getTerm();
-            leaderContact = null;
+            leaderMonitor.recordRefusedCandidate(vote.getTerm());
         }
         return response;
     }
@@ -322,8 +316,7 @@ public final class RaftEndpoint {
             context.requireRunning();
         }
         if (term >= currentTerm) {
-            leaderContact = new LeaderContact(senderId, System.nanoTime());
-            refusedTerm = 0;
+            leaderMonitor.recordContact(senderId, term);
         }
         return term >= currentTerm;
     }

@@ -15,7 +15,7 @@ public final class RaftSettings {
     public static final int MAX_PENDING_ENTRIES = 1024;
     public static final long MAX_PENDING_BYTES = 64 << 20;
 
-    static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+    private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
     private static final int ELECTION_JITTER_DIVISOR = 2;
     // These two bound the bytes that a heartbeat queues behind while a follower catches up.
     private static final int MAX_APPEND_REQUEST_BYTES = 256 << 10;

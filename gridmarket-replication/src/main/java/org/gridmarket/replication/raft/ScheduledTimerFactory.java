@@ -1,7 +1,9 @@
 package org.gridmarket.replication.raft;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.core.TimerManager;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.DefaultTimer;
@@ -22,16 +24,24 @@ import java.util.function.LongUnaryOperator;
  */
 @SPI(name = "gridmarket", priority = 1)
 public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
-    private static final int ELECTION_CHECKS_PER_TIMEOUT = 10;
     private static final int MIN_VOTE_TIMEOUT_DIVISOR = 5;
 
-    /**
-     * The timer only checks whether the leader has been silent for the election timeout. At the library's rate of one
-     * check per timeout, detection takes up to two timeouts.
-     */
+    /** The factory is global, and the library passes it only a name. */
+    private static final ThreadLocal<RaftEndpoint> STARTING_ENDPOINT = new ThreadLocal<>();
+
+    /** Initializes {@code node} with the timers of {@code endpoint}, and returns whether it has started. */
+    public static boolean initializeNode(NodeImpl node, NodeOptions options, RaftEndpoint endpoint) {
+        STARTING_ENDPOINT.set(endpoint);
+        try {
+            return node.init(options);
+        } finally {
+            STARTING_ENDPOINT.remove();
+        }
+    }
+
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
-        return new AdjustedTimer(createTimer(name), delay -> delay / ELECTION_CHECKS_PER_TIMEOUT);
+        return STARTING_ENDPOINT.get().getLeaderMonitor().getElectionTimer();
     }
 
     /** A wide range retries a split vote early, and still gives some elections enough time for slow disks. */

@@ -2,12 +2,14 @@ package org.gridmarket.replication.transport;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,17 +23,20 @@ final class InboundConnection extends Connection {
     private final String expectedHandshakePrefix;
     private final Map<ChannelType, MessageHandler> messageHandlers;
     private final Map<ChannelType, RequestHandler> requestHandlers;
+    private final Consumer<String> disconnectHandler;
     private @Nullable String senderId;
 
     InboundConnection(
             Channel channel,
             TransportConfig config,
             Map<ChannelType, MessageHandler> messageHandlers,
-            Map<ChannelType, RequestHandler> requestHandlers) {
+            Map<ChannelType, RequestHandler> requestHandlers,
+            Consumer<String> disconnectHandler) {
         super(channel);
         this.expectedHandshakePrefix = formatHandshakePrefix(config.clusterId(), config.nodeId());
         this.messageHandlers = messageHandlers;
         this.requestHandlers = requestHandlers;
+        this.disconnectHandler = disconnectHandler;
     }
 
     void accept(TransportConfig.@Nullable Tls tls) {
@@ -47,6 +52,13 @@ final class InboundConnection extends Connection {
     private void closeIfUnidentified() {
         if (senderId == null) {
             channel.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (senderId != null) {
+            disconnectHandler.accept(senderId);
         }
     }
 

@@ -15,6 +15,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,16 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTransport implements AutoCloseable {
     public static final int MAX_PAYLOAD_BYTES = 32 << 20;
 
+    /** The minimum time between two attempts to connect to one peer. */
+    public static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private final TransportConfig config;
     private final Map<ChannelType, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
     private final Map<ChannelType, RequestHandler> requestHandlers = new ConcurrentHashMap<>();
     private final Map<String, OutboundConnection> connections = new ConcurrentHashMap<>();
     private final ChannelGroup channels;
     private final InetSocketAddress localAddress;
+    private volatile Consumer<String> disconnectHandler = peerId -> {};
     private volatile boolean closed;
 
     private NodeTransport(TransportConfig config) throws IOException {
@@ -45,7 +52,13 @@ public final class NodeTransport implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
-                        new InboundConnection(channel, config, messageHandlers, requestHandlers).accept(config.tls());
+                        new InboundConnection(
+                                        channel,
+                                        config,
+                                        messageHandlers,
+                                        requestHandlers,
+                                        peerId -> disconnectHandler.accept(peerId))
+                                .accept(config.tls());
                     }
                 })
                 .bind(config.bindAddress())
@@ -76,6 +89,16 @@ public final class NodeTransport implements AutoCloseable {
 
     public void setRequestHandler(ChannelType channelType, RequestHandler handler) {
         requestHandlers.put(channelType, handler);
+    }
+
+    /** Sets the handler that the event loop calls with a peer's node id when a connection from that peer closes. */
+    public void setDisconnectHandler(Consumer<String> handler) {
+        disconnectHandler = handler;
+    }
+
+    /** Returns a thread that reads and writes the sockets. Its tasks must not block. */
+    public ScheduledExecutorService getEventLoop() {
+        return config.eventLoopGroup().next();
     }
 
     /** Sends a one-way message. Returns false if it was dropped because the peer is unreachable or its queue is full. */

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed Netty operation closes the channel.
 final class OutboundConnection extends Connection {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-    private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LIVENESS_INTERVAL_MILLIS = 1_000;
     private static final int SILENT_INTERVALS_BEFORE_PING = 2;
     private static final int SILENT_INTERVALS_BEFORE_CLOSE = 5;
@@ -82,7 +81,7 @@ final class OutboundConnection extends Connection {
 
     /** Returns whether this connection has failed and is old enough for another attempt. */
     boolean isReplaceable() {
-        return failure != null && System.nanoTime() - createdNanos > RECONNECT_DELAY_NANOS;
+        return failure != null && System.nanoTime() - createdNanos >= NodeTransport.RECONNECT_DELAY_NANOS;
     }
 
     boolean sendMessage(ChannelType channelType, ByteString payload) {
