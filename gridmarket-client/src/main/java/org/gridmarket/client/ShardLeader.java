@@ -20,6 +20,10 @@ final class ShardLeader implements Target {
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
+    // A leader that closes its connection or redirects usually has a successor within tens of milliseconds.
+    private static final long FAST_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    private static final long FAST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     /** While a leader is sought, the replicas themselves may have changed. */
     private static final Duration MAX_TABLE_AGE = Duration.ofSeconds(1);
 
@@ -29,6 +33,7 @@ final class ShardLeader implements Target {
     private final int shardId;
     private final Set<Probe> recentProbes = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String leaderAddress;
+    private volatile long fastSearchEndNanos = System.nanoTime();
     private long leaderTerm;
 
     ShardLeader(Routing routing, int shardId) {
@@ -49,6 +54,7 @@ final class ShardLeader implements Target {
     public synchronized void reportFailure(String address) {
         if (address.equals(leaderAddress)) {
             leaderAddress = null;
+            fastSearchEndNanos = System.nanoTime() + FAST_SEARCH_NANOS;
         }
     }
 
@@ -97,7 +103,9 @@ final class ShardLeader implements Target {
     }
 
     private void expireProbe(Probe probe) {
-        routing.getConnections().schedule(() -> recentProbes.remove(probe), PROBE_INTERVAL_NANOS);
+        long intervalNanos =
+                System.nanoTime() - fastSearchEndNanos < 0 ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+        routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
     }
 
     private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {
