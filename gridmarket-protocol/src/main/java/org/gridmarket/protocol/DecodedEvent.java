@@ -11,6 +11,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUEUED_WH_FIELD_
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUOTE_AGE_MILLIS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUOTE_VERSION_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.REFUSAL_REASON_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.RELEASE_MARGINS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.STATUS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIELD_NUMBER;
@@ -180,6 +181,11 @@ public final class DecodedEvent implements DeviceEvent {
     }
 
     @Override
+    public long getChangeReleaseMargin(int index) {
+        return getChange(index, PackedChanges.RELEASE_MARGIN);
+    }
+
+    @Override
     public long getChangeAmount(int index) {
         return getChange(index, PackedChanges.AMOUNT);
     }
@@ -242,6 +248,7 @@ public final class DecodedEvent implements DeviceEvent {
             long statusNumber = 0;
             WireReader packedCommand = null;
             WireReader packedChanges = null;
+            WireReader packedMargins = null;
             while (reader.hasRemaining()) {
                 switch (reader.readFieldNumber()) {
                     case DEVICE_ID_FIELD_NUMBER -> deviceId = reader.readStringField();
@@ -260,6 +267,7 @@ public final class DecodedEvent implements DeviceEvent {
                     case QUOTE_AGE_MILLIS_FIELD_NUMBER -> quoteAgeMillis = (int) reader.readVarintField();
                     case COMMAND_FIELD_NUMBER -> packedCommand = reader.readNestedField();
                     case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
+                    case RELEASE_MARGINS_FIELD_NUMBER -> packedMargins = reader.readNestedField();
                     default -> reader.skipField();
                 }
             }
@@ -268,6 +276,9 @@ public final class DecodedEvent implements DeviceEvent {
             long originMillis = TimeSpans.computeOrigin(timeMillis);
             command = packedCommand == null ? null : PackedCommand.read(packedCommand, deviceId, orderId, originMillis);
             changes = packedChanges == null ? NO_CHANGES : PackedChanges.read(packedChanges, originMillis);
+            if (packedMargins != null) {
+                PackedChanges.readReleaseMargins(packedMargins, changes);
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUEUED_WH_FIELD_
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUOTE_AGE_MILLIS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUOTE_VERSION_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.REFUSAL_REASON_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.RELEASE_MARGINS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.STATUS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIELD_NUMBER;
@@ -42,8 +43,23 @@ public final class EventEncoder {
             int contentOffset = writer.beginNested(CHANGES_FIELD_NUMBER);
             PackedChanges.write(event, originMillis, writer);
             writer.endNested(contentOffset);
+            writeReleaseMargins(event);
         }
         return writer.getLength();
+    }
+
+    private void writeReleaseMargins(DeviceEvent event) {
+        int count = event.getChangeCount();
+        while (count > 0 && event.getChangeReleaseMargin(count - 1) == 0) {
+            count--;
+        }
+        if (count > 0) {
+            int contentOffset = writer.beginNested(RELEASE_MARGINS_FIELD_NUMBER);
+            for (int index = 0; index < count; index++) {
+                writer.writeSigned(event.getChangeReleaseMargin(index));
+            }
+            writer.endNested(contentOffset);
+        }
     }
 
     /** Returns the buffer of the last {@link #encode} call. The next call overwrites or replaces it. */

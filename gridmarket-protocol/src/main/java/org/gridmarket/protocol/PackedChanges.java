@@ -15,7 +15,8 @@ final class PackedChanges {
     static final int POWER = 3;
     static final int ENERGY = 4;
     static final int AMOUNT = 5;
-    static final int COLUMN_COUNT = 6;
+    static final int RELEASE_MARGIN = 6;
+    static final int COLUMN_COUNT = 7;
 
     private static final int KIND_MASK = 3;
     private static final int HAS_START = 1 << 2;
@@ -97,6 +98,13 @@ final class PackedChanges {
             rows[row + AMOUNT] = energy * price + amountRemainder;
         }
         return rows;
+    }
+
+    /** Adds the packed field {@code DeviceEvent.release_margins} to the result of {@link #read}. */
+    static void readReleaseMargins(WireReader reader, long[] rows) {
+        for (int row = 0; row < rows.length && reader.hasRemaining(); row += COLUMN_COUNT) {
+            rows[row + RELEASE_MARGIN] = reader.readSigned();
+        }
     }
 
     private static int countChanges(WireReader reader) {

@@ -94,7 +94,8 @@ class EventCodecTest {
                     startMillis + SampleEvent.SLOT_MILLIS,
                     7000,
                     3500,
-                    3500L * (8000 + 300 * index)));
+                    3500L * (8000 + 300 * index),
+                    0));
         }
         Command command = new Command("d1234567", 3, Action.PLACE, "o1", terms, Command.NO_QUOTE);
         return new SampleEvent(SampleEvent.EVENING_MILLIS + 12_345, command, 35_000, 0, 0, null, changes);

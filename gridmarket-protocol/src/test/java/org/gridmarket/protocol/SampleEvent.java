@@ -32,7 +32,14 @@ record SampleEvent(
     static final long EVENING_MILLIS = Instant.parse("2027-01-12T18:00:00Z").toEpochMilli();
     static final long SLOT_MILLIS = 1_800_000;
 
-    record Change(FillKind kind, long startMillis, long endMillis, int powerWatts, int energyWh, long amount) {}
+    record Change(
+            FillKind kind,
+            long startMillis,
+            long endMillis,
+            int powerWatts,
+            int energyWh,
+            long amount,
+            long releaseMargin) {}
 
     static Command drawCommand(SplittableRandom random) {
         Action action = Action.values()[random.nextInt(3)];
@@ -78,7 +85,8 @@ record SampleEvent(
                         event.getChangeEndMillis(index),
                         event.getChangePowerWatts(index),
                         event.getChangeEnergyWh(index),
-                        event.getChangeAmount(index)))
+                        event.getChangeAmount(index),
+                        event.getChangeReleaseMargin(index)))
                 .toList();
         return Arrays.asList(
                 event.getDeviceId(),
@@ -106,7 +114,8 @@ record SampleEvent(
                 startMillis + (random.nextBoolean() ? SLOT_MILLIS : random.nextLong(SLOT_MILLIS)),
                 random.nextBoolean() ? 7000 : random.nextInt(),
                 List.of(0, 3500, random.nextInt()).get(random.nextInt(3)),
-                random.nextLong());
+                random.nextLong(),
+                random.nextBoolean() ? 0 : random.nextLong());
     }
 
     private static long drawInstant(SplittableRandom random) {
@@ -217,6 +226,11 @@ record SampleEvent(
     @Override
     public int getChangeEnergyWh(int index) {
         return changes.get(index).energyWh();
+    }
+
+    @Override
+    public long getChangeReleaseMargin(int index) {
+        return changes.get(index).releaseMargin();
     }
 
     @Override

@@ -118,12 +118,19 @@ public final class SupplyAudit {
     }
 
     public void accept(DeviceEvent event) {
-        Tree tree = getTree(event.getFeederId());
         for (int index = 0; index < event.getChangeCount(); index++) {
-            Slot slot = tree.getSlot(event.getChangeStartMillis(index) / slotMillis * slotMillis);
-            slot.importWh += event.getChangeEnergyWh(index);
-            slot.firstTradeMillis = Math.min(slot.firstTradeMillis, event.getTimeMillis());
+            addImport(
+                    event.getFeederId(),
+                    event.getChangeStartMillis(index),
+                    event.getChangeEnergyWh(index),
+                    event.getTimeMillis());
         }
+    }
+
+    void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
+        Slot slot = getTree(feederId).getSlot(startMillis - startMillis % slotMillis);
+        slot.importWh += importWh;
+        slot.firstTradeMillis = Math.min(slot.firstTradeMillis, tradeMillis);
     }
 
     public void accept(SettlementRow row) {

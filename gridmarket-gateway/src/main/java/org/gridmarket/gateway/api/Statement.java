@@ -22,7 +22,8 @@ final class Statement {
             Instant end,
             BigDecimal energyKwh,
             BigDecimal curtailedKwh,
-            BigDecimal amountGbp) {
+            BigDecimal amountGbp,
+            BigDecimal releaseMarginGbp) {
         static Line of(String deviceId, DeviceStatement.Line line) {
             return new Line(
                     deviceId,
@@ -31,11 +32,13 @@ final class Statement {
                     Instant.ofEpochMilli(line.getEndMillis()),
                     Units.toKilo(line.getEnergyWh()),
                     Units.toKilo(line.getCurtailedWh()),
-                    Units.toPounds(line.getAmount()));
+                    Units.toPounds(line.getAmount()),
+                    Units.toPounds(line.getReleaseMargin()));
         }
     }
 
-    record Summary(String homeId, BigDecimal energyKwh, BigDecimal amountGbp, List<Line> lines) {}
+    record Summary(
+            String homeId, BigDecimal energyKwh, BigDecimal amountGbp, BigDecimal releaseMarginGbp, List<Line> lines) {}
 
     /** Throws if the period starts before the retention of any device's statement. */
     Statement(String homeId, Period period, Map<String, DeviceStatement> statementsByDeviceId) {
@@ -59,12 +62,13 @@ final class Statement {
                 homeId,
                 lines.stream().map(Line::energyKwh).reduce(Units.toKilo(0), BigDecimal::add),
                 lines.stream().map(Line::amountGbp).reduce(Units.toPounds(0), BigDecimal::add),
+                lines.stream().map(Line::releaseMarginGbp).reduce(Units.toPounds(0), BigDecimal::add),
                 lines);
     }
 
     String formatCsv() {
-        StringBuilder text =
-                new StringBuilder("home_id,device_id,order_id,start,end,energy_kwh,curtailed_kwh,amount_gbp\n");
+        StringBuilder text = new StringBuilder(
+                "home_id,device_id,order_id,start,end,energy_kwh,curtailed_kwh,amount_gbp,release_margin_gbp\n");
         for (Line line : lines) {
             text.append(Csv.formatRow(
                     homeId,
@@ -74,7 +78,8 @@ final class Statement {
                     line.end,
                     line.energyKwh,
                     line.curtailedKwh,
-                    line.amountGbp));
+                    line.amountGbp,
+                    line.releaseMarginGbp));
         }
         return text.toString();
     }

@@ -699,15 +699,16 @@ components:
     Constraint: {type: string, enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share, part_slot]}
     Statement:
       type: object
-      required: [homeId, energyKwh, amountGbp, lines]
+      required: [homeId, energyKwh, amountGbp, releaseMarginGbp, lines]
       properties:
         homeId: {type: string}
         energyKwh: {type: number}
         amountGbp: {type: number}
+        releaseMarginGbp: {type: number}
         lines: {type: array, items: {$ref: "#/components/schemas/StatementLine"}}
     StatementLine:
       type: object
-      required: [deviceId, orderId, start, end, energyKwh, curtailedKwh, amountGbp]
+      required: [deviceId, orderId, start, end, energyKwh, curtailedKwh, amountGbp, releaseMarginGbp]
       properties:
         deviceId: {type: string}
         orderId: {type: string}
@@ -716,6 +717,7 @@ components:
         energyKwh: {type: number}
         curtailedKwh: {type: number}
         amountGbp: {type: number}
+        releaseMarginGbp: {type: number, description: The value of released and curtailed energy above its refunds.}
     Clock:
       type: object
       required: [time, speed]

@@ -192,6 +192,7 @@ public final class StatementReader {
                 .setEnergyWh(energyWh)
                 .setCurtailedWh(event.getChangeKind(changeIndex) == FillKind.CURTAILMENT ? Math.abs(energyWh) : 0)
                 .setAmount(event.getChangeAmount(changeIndex))
+                .setReleaseMargin(event.getChangeReleaseMargin(changeIndex))
                 .build();
     }
 
@@ -202,6 +203,7 @@ public final class StatementReader {
                 .setEnergyWh(first.getEnergyWh() + second.getEnergyWh())
                 .setCurtailedWh(first.getCurtailedWh() + second.getCurtailedWh())
                 .setAmount(Math.addExact(first.getAmount(), second.getAmount()))
+                .setReleaseMargin(Math.addExact(first.getReleaseMargin(), second.getReleaseMargin()))
                 .build();
     }
 }

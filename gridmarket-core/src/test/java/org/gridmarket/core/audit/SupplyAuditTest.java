@@ -1,0 +1,98 @@
+package org.gridmarket.core.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A feeder on another shard than its root imports 5 kWh, of which 0.5 kWh is cheap. That costs GBP 1.375. */
+class SupplyAuditTest {
+    private static final long TRADE_MILLIS = TestGrid.START_MILLIS;
+    private static final long SLOT_MILLIS = TestGrid.toSlotMillis(2);
+    private static final long COST = 137_500_000;
+
+    private final SupplyAudit rootShard = new SupplyAudit();
+    private final SupplyAudit feederShard = new SupplyAudit();
+    private final Violations violations = new Violations();
+
+    @BeforeEach
+    void trade() {
+        NetworkNode root = new NetworkNode("gsp", null, NodeKind.GSP, 400_000, 400_000);
+        NetworkNode feeder = new NetworkNode("feeder", "gsp", NodeKind.FEEDER, 100_000, 100_000);
+        rootShard.apply(new Operation.AddMarket(root, List.of(), List.of("feeder")), 0);
+        feederShard.apply(new Operation.AddMarket(feeder, List.of("gsp"), List.of()), 0);
+        setBaseLoad(2000, TRADE_MILLIS);
+        feederShard.apply(new Operation.OpenMarket("feeder"), TRADE_MILLIS);
+        publishSupply(5000);
+        feederShard.addImport("feeder", SLOT_MILLIS, 5000, TRADE_MILLIS);
+    }
+
+    private void setBaseLoad(int watts, long marketMillis) {
+        feederShard.apply(new Operation.SetBaseLoad("feeder", List.of(new BaseLoad(SLOT_MILLIS, watts))), marketMillis);
+    }
+
+    private void publishSupply(int lowPrice) {
+        List<Tranche> tranches = List.of(new Tranche(lowPrice, 3000), new Tranche(30_000, 397_000));
+        rootShard.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), 0);
+    }
+
+    /** Returns the number of checked slots. */
+    private int settleAndCheck(long paidToSupply) {
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(paidToSupply, 0, paidToSupply, 0)));
+        rootShard.addAll(feederShard);
+        return rootShard.check(0, violations);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0.991, 0", "1.009, 0", "0.989, 1", "1.011, 1"})
+    void allowsOnePercentInEitherDirection(double paidShare, int expectedViolationCount) {
+        assertThat(settleAndCheck((long) (COST * paidShare))).isOne();
+        assertThat(violations.getTotalCount()).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.9, 1", "1.1, 0"})
+    void unbalancedSlotMayOnlyOverpay(double paidShare, int expectedViolationCount) {
+        rootShard.acceptUnbalancedSlot("gsp", SLOT_MILLIS);
+        settleAndCheck((long) (COST * paidShare));
+
+        assertThat(violations.getTotalCount()).isEqualTo(expectedViolationCount);
+    }
+
+    @Test
+    void checksASlotWhoseInputsWereRepeatedOrChangedBeforeTrading() {
+        publishSupply(5000);
+        setBaseLoad(0, TRADE_MILLIS - 120_000);
+        setBaseLoad(0, TRADE_MILLIS + 1);
+        settleAndCheck(25_000_000);
+
+        assertThat(violations.listExamples())
+                .singleElement()
+                .asString()
+                .contains("paid GBP 0.25 for a cost of GBP 1.13");
+    }
+
+    @Test
+    void skipsASlotWithANewPublication() {
+        publishSupply(6000);
+        assertThat(settleAndCheck(0)).isZero();
+    }
+
+    @Test
+    void skipsASlotWithANewBaseLoad() {
+        setBaseLoad(0, TRADE_MILLIS + 1);
+        assertThat(settleAndCheck(0)).isZero();
+    }
+}
