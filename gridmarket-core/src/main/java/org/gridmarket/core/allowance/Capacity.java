@@ -53,7 +53,7 @@ public final class Capacity {
     /** The lowest margin since the last change became effective. */
     private long confirmedMarginWatts;
 
-    private LoadRange requestedForecast = LoadRange.EMPTY;
+    private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
     /** The node's own effective forecast, widened by every pending one. */
     private Forecast ownForecast = Forecast.EMPTY;
@@ -171,11 +171,26 @@ public final class Capacity {
 
     /** Requests a forecast. It replaces the old one at once unless the market is {@code trading} on that. */
     public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
-        requestedForecast =
-                requestedForecast.withLoads(loads, horizon.getClock().getMarketMillis());
+        publishedLoads = publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis());
+        LoadRange requestedForecast = computeRequestedRange();
         ownForecast = trading ? ownForecast.widenTo(requestedForecast) : Forecast.createFirst(requestedForecast);
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
+    }
+
+    private LoadRange computeRequestedRange() {
+        return publishedLoads.toRange(horizon.getClock().getMarketMillis());
+    }
+
+    /** Adds the load of missing half hours, which state of format version 1 lacks. Returns whether the node has any. */
+    public boolean assumeMissingLoads() {
+        ownForecast = ownForecast.widenEffectiveTo(computeRequestedRange());
+        return !publishedLoads.isEmpty();
+    }
+
+    /** Returns whether this node has had a forecast, but has none for {@code slot}. */
+    public boolean isForecastMissing(int slot) {
+        return publishedLoads.isMissing(horizon.getStartMillis(slot));
     }
 
     public void setChildrenForecast(Forecast forecast) {
@@ -276,7 +291,7 @@ public final class Capacity {
         effectiveVersion = requestedVersion;
         effectiveLimits.copyFrom(limits);
         confirmedMarginWatts = marginWatts;
-        ownForecast = Forecast.createEffective(requestedForecast);
+        ownForecast = Forecast.createEffective(computeRequestedRange());
         confirmedRowCount = 0;
         return true;
     }
@@ -327,7 +342,7 @@ public final class Capacity {
         dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
         confirmedMarginWatts = codec.transfer(confirmedMarginWatts);
-        requestedForecast = requestedForecast.transfer(codec);
+        publishedLoads = publishedLoads.transfer(codec);
         ownForecast = ownForecast.transfer(codec);
         childrenForecast = childrenForecast.transfer(codec);
         minUsableVersion = codec.transfer(minUsableVersion);

@@ -54,6 +54,10 @@ public final class Forecast {
         return new Forecast(widened, pending.plus(widened.minus(range)), 0);
     }
 
+    Forecast widenEffectiveTo(LoadRange other) {
+        return new Forecast(range.spanWith(other), pending, usedVersion);
+    }
+
     Forecast withUsedVersion(long version) {
         return new Forecast(range, pending, version);
     }

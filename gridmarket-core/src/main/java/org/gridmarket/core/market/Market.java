@@ -359,6 +359,10 @@ final class Market {
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
         market.transferState(reader);
+        if (reader.getVersion() == 1 && market.boundary.getCapacity().assumeMissingLoads()) {
+            market.applyForecastChange();
+            market.wake();
+        }
         return market;
     }
 

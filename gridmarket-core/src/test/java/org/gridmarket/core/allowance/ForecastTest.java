@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class ForecastTest {
     private static LoadRange createRange(long watts) {
-        return LoadRange.EMPTY.withLoads(List.of(new BaseLoad(0, watts)), 0);
+        return PublishedLoads.NONE.withLoads(List.of(new BaseLoad(0, watts)), 0).toRange(0);
     }
 
     @Test

@@ -1,0 +1,58 @@
+package org.gridmarket.core.allowance;
+
+import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+import org.gridmarket.core.state.Codec;
+
+/** An immutable value for every half hour since the epoch: an array for a range of periods, and a default outside it. */
+final class HalfHourSeries {
+    static final HalfHourSeries ZERO = new HalfHourSeries(0, new long[0], 0);
+
+    private final long firstPeriod;
+    private final long[] values;
+    private final long defaultValue;
+
+    HalfHourSeries(long firstPeriod, long[] values, long defaultValue) {
+        this.firstPeriod = firstPeriod;
+        this.values = values;
+        this.defaultValue = defaultValue;
+    }
+
+    long getValue(long period) {
+        return period >= firstPeriod && period < getEndPeriod() ? values[(int) (period - firstPeriod)] : defaultValue;
+    }
+
+    long getFirstPeriod() {
+        return values.length == 0 ? Long.MAX_VALUE : firstPeriod;
+    }
+
+    long getEndPeriod() {
+        return firstPeriod + values.length;
+    }
+
+    /** Returns the result of {@code operator} on each value. The periods before {@code fromPeriod} take the default. */
+    HalfHourSeries mapFrom(long fromPeriod, LongUnaryOperator operator) {
+        long first = Math.min(Math.max(firstPeriod, fromPeriod), getEndPeriod());
+        long[] results = new long[(int) (getEndPeriod() - first)];
+        Arrays.setAll(results, index -> operator.applyAsLong(getValue(first + index)));
+        return new HalfHourSeries(first, results, operator.applyAsLong(defaultValue));
+    }
+
+    HalfHourSeries combineWith(HalfHourSeries other, LongBinaryOperator operator) {
+        long end = Math.max(getEndPeriod(), other.getEndPeriod());
+        long first = Math.min(end, Math.min(getFirstPeriod(), other.getFirstPeriod()));
+        long[] results = new long[(int) (end - first)];
+        Arrays.setAll(results, index -> operator.applyAsLong(getValue(first + index), other.getValue(first + index)));
+        return new HalfHourSeries(first, results, operator.applyAsLong(defaultValue, other.defaultValue));
+    }
+
+    /** Returns an equal series, which uses the array of {@code other} if that has the same content. */
+    HalfHourSeries shareArrayWith(HalfHourSeries other) {
+        return Arrays.equals(values, other.values) ? new HalfHourSeries(firstPeriod, other.values, defaultValue) : this;
+    }
+
+    HalfHourSeries transfer(Codec codec) {
+        return new HalfHourSeries(codec.transfer(firstPeriod), codec.transfer(values), codec.transfer(defaultValue));
+    }
+}

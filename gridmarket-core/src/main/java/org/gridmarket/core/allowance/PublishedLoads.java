@@ -1,0 +1,94 @@
+package org.gridmarket.core.allowance;
+
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.state.Codec;
+
+/** The base load that an operator has published for one node, and the load to assume where it is missing. It is immutable. */
+final class PublishedLoads {
+    private static final long MISSING = Long.MIN_VALUE;
+    private static final long MAX_PERIOD_COUNT = Limits.MAX_FORECAST_DAYS * 48L;
+
+    /** A week of past values covers the peaks of working days and weekends. */
+    private static final long RETAINED_PERIOD_COUNT = 7 * 48L;
+
+    static final PublishedLoads NONE = new PublishedLoads(new HalfHourSeries(0, new long[0], MISSING));
+
+    private final HalfHourSeries watts;
+
+    private PublishedLoads(HalfHourSeries watts) {
+        this.watts = watts;
+    }
+
+    /** Returns whether the node has never had a forecast, and so has no base load of its own. */
+    boolean isEmpty() {
+        return watts.getFirstPeriod() >= watts.getEndPeriod();
+    }
+
+    boolean isMissing(long millis) {
+        return !isEmpty() && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
+    }
+
+    /** Returns a copy in which {@code loads} replace their half hours, without the values that are no longer retained. */
+    PublishedLoads withLoads(List<BaseLoad> loads, long nowMillis) {
+        if (loads.isEmpty()) {
+            return this;
+        }
+        long nowPeriod = nowMillis / BaseLoad.PERIOD_MILLIS;
+        long earliest = watts.getFirstPeriod();
+        long end = isEmpty() ? 0 : watts.getEndPeriod();
+        for (BaseLoad load : loads) {
+            long period = load.startMillis() / BaseLoad.PERIOD_MILLIS;
+            if (period - nowPeriod >= MAX_PERIOD_COUNT) {
+                throw new InvalidInputException("base load start " + Instant.ofEpochMilli(load.startMillis())
+                        + " is more than " + Limits.MAX_FORECAST_DAYS + " days after the market time "
+                        + Instant.ofEpochMilli(nowMillis));
+            }
+            earliest = Math.min(earliest, period);
+            end = Math.max(end, period + 1);
+        }
+        long first = Math.max(earliest, Math.min(nowPeriod, end) - RETAINED_PERIOD_COUNT);
+        long[] values = new long[(int) (end - first)];
+        Arrays.setAll(values, index -> watts.getValue(first + index));
+        for (BaseLoad load : loads) {
+            long index = load.startMillis() / BaseLoad.PERIOD_MILLIS - first;
+            if (index >= 0) {
+                values[(int) index] = load.watts();
+            }
+        }
+        return new PublishedLoads(new HalfHourSeries(first, values, MISSING));
+    }
+
+    /** Returns the load from {@code nowMillis} on. A missing half hour spans zero and every retained value. */
+    LoadRange toRange(long nowMillis) {
+        if (isEmpty()) {
+            return LoadRange.EMPTY;
+        }
+        LongSummaryStatistics extremes = LongStream.range(watts.getFirstPeriod(), watts.getEndPeriod())
+                .map(watts::getValue)
+                .filter(value -> value != MISSING)
+                .summaryStatistics();
+        extremes.accept(0);
+        // An ancestor's clock may still be in the previous half hour.
+        long fromPeriod = nowMillis / BaseLoad.PERIOD_MILLIS - 1;
+        return new LoadRange(
+                watts.mapFrom(fromPeriod, value -> value == MISSING ? extremes.getMin() : value),
+                watts.mapFrom(fromPeriod, value -> value == MISSING ? extremes.getMax() : value));
+    }
+
+    PublishedLoads transfer(Codec codec) {
+        if (codec.getVersion() == 1) {
+            long firstPeriod = codec.transfer(0L);
+            // Version 1 stores the values twice, as both ends of a range.
+            codec.transfer(new long[0]);
+            return new PublishedLoads(new HalfHourSeries(firstPeriod, codec.transfer(new long[0]), MISSING));
+        }
+        return new PublishedLoads(watts.transfer(codec));
+    }
+}
