@@ -150,8 +150,8 @@ public final class ShardHost implements AutoCloseable {
                 .orElseThrow(() -> new ReplicationException(
                         ReplicationException.Reason.UNAVAILABLE,
                         "the node has not yet agreed market time with a peer"));
-        double speed = node.routing().isClockStarted() ? clockSpeed : 0;
-        return nowMillis - (long) (speed * Math.max(0, ageMillis - CHANGE_AGE_TOLERANCE_MILLIS));
+        long runningMillis = Math.min(ageMillis, node.clock().getRunningMillis());
+        return nowMillis - (long) (clockSpeed * Math.max(0, runningMillis - CHANGE_AGE_TOLERANCE_MILLIS));
     }
 
     public MarketClock getClock() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.client.MarketClock;
 import org.gridmarket.protocol.v1.log.ClockReading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,19 @@ class MarketClockTest {
         receiveWallTime("b", NOW_MILLIS + 60_000);
 
         assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 60_000);
+    }
+
+    @Test
+    void simulatedClockDoesNotCountTheTimeBeforeARestartAsRunning() {
+        ManualTime machineTime = new ManualTime();
+        MarketClock restarted = MarketClock.create(new ClockDefinition(true, 0, 60), machineTime);
+        machineTime.advance(5000);
+        restarted.resume();
+        machineTime.advance(1000);
+        restarted.observeStamp(3_600_000);
+        machineTime.advance(200);
+
+        assertThat(restarted.getRunningMillis()).isEqualTo(200);
     }
 
     @Test

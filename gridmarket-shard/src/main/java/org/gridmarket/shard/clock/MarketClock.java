@@ -17,6 +17,11 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
         return false;
     }
 
+    /** Returns the real time for which this clock is known to have run without a halt. */
+    default long getRunningMillis() {
+        return Long.MAX_VALUE;
+    }
+
     /** Receives the stamp of a committed log entry. */
     default void observeStamp(long marketMillis) {}
 
