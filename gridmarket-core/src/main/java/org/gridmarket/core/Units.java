@@ -37,6 +37,11 @@ public final class Units {
         return (energyWh * SECONDS_PER_HOUR + seconds - 1) / seconds;
     }
 
+    /** Returns the longest duration over which {@code watts} gives at most {@code energyWh}. */
+    public static long computeMaxSeconds(long energyWh, long watts) {
+        return ((energyWh + 1) * SECONDS_PER_HOUR - 1) / watts;
+    }
+
     /** Converts kW to W, or kWh to Wh, rounding toward zero. */
     public static long fromKilo(BigDecimal value) {
         return scaleToLong(value, KILO_DIGITS, RoundingMode.DOWN);

@@ -121,8 +121,7 @@ final class CommandHandler {
     }
 
     private void setTerms(int order, OrderTerms terms) {
-        int ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
-        orders.setTerms(order, terms, ratingWatts, book.horizon.getTradingSecond());
+        orders.setTerms(order, terms, book.devices, book.horizon.getTradingSecond());
     }
 
     private void accept(int order, Command command, long quotedAdvanceLimitWh) {

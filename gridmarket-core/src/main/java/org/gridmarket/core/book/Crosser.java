@@ -48,13 +48,23 @@ final class Crosser {
             long importWatts = computeImportChange(candidates.get(importIndex), slot, start);
             long exportWatts = -computeImportChange(candidates.get(exportIndex), slot, start);
             int watts = (int) Math.min(importWatts, exportWatts);
-            if (watts > 0) {
+            if (watts > 0 && fallsBelowMinimum(candidates.get(importIndex), start, watts)) {
+                importIndex++;
+            } else if (watts > 0 && fallsBelowMinimum(candidates.get(exportIndex), start, -watts)) {
+                exportIndex++;
+            } else if (watts > 0) {
                 execute(candidates.get(exportIndex), slot, start, -watts);
                 execute(candidates.get(importIndex), slot, start, watts);
             }
             importIndex += importWatts <= 0 ? 1 : 0;
             exportIndex += exportWatts <= 0 ? 1 : 0;
         }
+    }
+
+    private boolean fallsBelowMinimum(int order, long start, int importWatts) {
+        int heldWatts = book.readSchedule(order).getReliefWatts(start);
+        return orders.isBelowMinimum(
+                order, heldWatts + orders.getDirection(order).getSign() * importWatts);
     }
 
     /** Returns the signed change in import, from {@code start} to the slot's end, that the order waits to make. */

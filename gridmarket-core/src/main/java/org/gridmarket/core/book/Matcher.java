@@ -73,7 +73,8 @@ final class Matcher {
                 if (!limited) {
                     fillSegment(order, segment, unfilledWh);
                 } else if (advanceWh > 0) {
-                    advanceWh -= fillSegment(order, segment, Math.min(advanceWh, unfilledWh));
+                    advanceWh -= fillSegment(
+                            order, segment, Math.min(Math.max(advanceWh, computeMinWh(order, segment)), unfilledWh));
                 }
             }
             if (limited && advanceWh <= 0 && needsMore(order)) {
@@ -117,9 +118,30 @@ final class Matcher {
             long watts = totalWh == Units.computeEnergyWh(maxWatts, seconds)
                     ? maxWatts
                     : Units.computePowerWatts(totalWh, seconds);
+            if (orders.isBelowMinimum(order, watts)) {
+                return fillStartOfSegment(order, segment, energyWh, maxWatts);
+            }
             trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
         }
         return energyWh;
+    }
+
+    /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */
+    private long computeMinWh(int order, int segment) {
+        return Units.computeEnergyWh(orders.getMinWatts(order), segments.getSeconds(segment))
+                - segments.getHeldWh(segment);
+    }
+
+    /** Delivers a small remainder at the minimum power. Returns the energy, which is less only if whole seconds cannot give it. */
+    private long fillStartOfSegment(int order, int segment, long energyWh, long maxWatts) {
+        long watts = orders.getMinWatts(order);
+        int seconds = (int) Math.min(segments.getSeconds(segment), Units.computeMaxSeconds(energyWh, watts));
+        if (seconds == 0 || segments.getHeldWatts(segment) > 0) {
+            return 0;
+        }
+        watts = IntegerMath.clamp(Units.computePowerWatts(energyWh, seconds), watts, maxWatts);
+        trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
+        return Units.computeEnergyWh(watts, seconds);
     }
 
     /** Returns a lower bound on what {@link #fillAtQuote} would add to the workspace's schedule, which holds {@code filledWh}. */
@@ -145,7 +167,9 @@ final class Matcher {
     private long computeMaxWatts(int order, int segment) {
         long headroom = Math.max(0, book.offers.getHeadroom(getSegmentRow(order), orders.getLevel(order)));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
-        return segments.getHeldWatts(segment) + Math.min(unusedWatts, headroom + getSharedWatts(segment));
+        int heldWatts = segments.getHeldWatts(segment);
+        long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));
+        return orders.isBelowMinimum(order, maxWatts) ? heldWatts : maxWatts;
     }
 
     /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
@@ -240,6 +264,24 @@ final class Matcher {
      * hold the order's schedule and home bookings.
      */
     long computeRequestedWatts(int order, int slot) {
+        long watts = computeNeededWatts(order, slot);
+        int minWatts = orders.getMinWatts(order);
+        if (watts == 0 || watts >= minWatts) {
+            return watts;
+        }
+        boolean canStart = homeBookings.getMaxWatts(slot) >= minWatts
+                && Units.computeMaxSeconds(orders.getUnfilledWh(order), minWatts) > 0;
+        return canStart ? Math.max(watts, computeMinIncreaseWatts(order, slot)) : 0;
+    }
+
+    /** Returns the least power that the order can add in {@code slot}. The workspace must hold the order's schedule. */
+    int computeMinIncreaseWatts(int order, int slot) {
+        long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        return Math.max(1, orders.getMinWatts(order) - schedule.getPeakWatts(start, horizon.getEndSecond(slot)));
+    }
+
+    /** Returns the further power that would complete the order over its window in {@code slot}, up to its maximum. */
+    private long computeNeededWatts(int order, int slot) {
         long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
         long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
         if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
@@ -269,10 +311,11 @@ final class Matcher {
      */
     long computeCrossableWatts(int order, int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
-        return schedule.isFull()
+        long watts = schedule.isFull()
                         || schedule.getPeakWatts(start, horizon.getEndSecond(slot)) > schedule.getReliefWatts(start)
                 ? 0
-                : computeRequestedWatts(order, slot);
+                : computeNeededWatts(order, slot);
+        return watts < computeMinIncreaseWatts(order, slot) ? 0 : watts;
     }
 
     /** Returns the order's lowest power in a segment of {@code [start, end)} that is long enough for a request. */

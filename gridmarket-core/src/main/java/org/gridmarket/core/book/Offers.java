@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
@@ -29,6 +28,10 @@ final class Offers {
     private static final int OPEN_LEVEL_COUNT = 3;
 
     private static final int ADVANCE_LIMITED = 4;
+    private static final int SMALL_HEADROOM = 8;
+
+    /** Gives a whole Wh in one second. */
+    private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
 
     /** Before the gate, less headroom than this is not worth an event. */
     private static final int MIN_ADVANCE_WATTS = 100;
@@ -84,6 +87,13 @@ final class Offers {
 
     boolean isOpenTo(int row, int level) {
         return level < (states[row] & OPEN_LEVEL_COUNT);
+    }
+
+    /** Returns whether a level that the row is open to has under {@code watts} of headroom. It rarely reads the row. */
+    boolean lacksHeadroom(int row, int level, int watts) {
+        return ((states[row] & SMALL_HEADROOM) != 0 || watts > MAX_SMALL_HEADROOM_WATTS)
+                && watts > 0
+                && getHeadroom(row, level) < watts;
     }
 
     boolean isLimitedByAdvanceShare(int row) {
@@ -176,11 +186,13 @@ final class Offers {
         int openLevelCount = countOpenLevels(row);
         int oldOpenLevelCount = states[row] & OPEN_LEVEL_COUNT;
         boolean waiting = isAwaited(row);
-        // A row at the gate stays open with headroom that is too small for a whole Wh, so a rise must wake the queue.
-        int smallWatts = horizon.hasReachedGate(Horizon.toSlot(row))
-                ? (int) Math.min(getFreeWatts(row), Units.SECONDS_PER_HOUR)
-                : 0;
-        boolean better = cost < getCost(row) || smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS);
+        // A row stays open with headroom that is too small for a whole Wh or a minimum power, so a rise must wake the
+        // queue.
+        int smallWatts = openLevelCount == 0
+                ? 0
+                : (int) Math.min(getHeadroom(row, openLevelCount - 1), MAX_SMALL_HEADROOM_WATTS);
+        boolean better = cost < getCost(row)
+                || (openLevelCount == oldOpenLevelCount && smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS));
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
@@ -188,6 +200,7 @@ final class Offers {
         }
 
         costs[row] = cost;
+        setState(row, SMALL_HEADROOM, smallWatts < MAX_SMALL_HEADROOM_WATTS ? SMALL_HEADROOM : 0);
         setState(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
     }
 

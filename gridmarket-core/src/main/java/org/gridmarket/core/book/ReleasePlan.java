@@ -21,6 +21,7 @@ final class ReleasePlan {
             int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
             reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
             keptWatts[fill] = inWindow ? Math.min(schedule.getWatts(fill), maxWatts) : 0;
+            dropIfBelowMinimum(orders, order, fill);
             if (keptWatts[fill] < schedule.getWatts(fill)) {
                 releasing = true;
                 excessWh -= getReleasedWh(schedule, fill);
@@ -33,10 +34,18 @@ final class ReleasePlan {
             }
             long keptWh = Units.computeEnergyWh(keptWatts[fill], schedule.getSeconds(fill));
             keptWatts[fill] = (int) Units.computePowerWatts(Math.max(0, keptWh - excessWh), schedule.getSeconds(fill));
+            dropIfBelowMinimum(orders, order, fill);
             excessWh -= keptWh;
             releasing = true;
         }
         return releasing;
+    }
+
+    /** The matcher then places the remaining energy again, as a shorter fill. */
+    private void dropIfBelowMinimum(OrderTable orders, int order, int fill) {
+        if (orders.isBelowMinimum(order, keptWatts[fill])) {
+            keptWatts[fill] = 0;
+        }
     }
 
     private int findCostliestKeptFill(Schedule schedule) {

@@ -28,13 +28,21 @@ final class ReliefTrader implements ReliefExecutor {
     private final Horizon horizon;
     private final Boundary boundary;
     private final Trader trader;
+    private final Matcher matcher;
     private final OrderCloser closer;
     private final ReliefQuoter quoter;
     private final Runnable requestCurves;
     private List<Sale> sales = new ArrayList<>();
 
     /** @param requestCurves makes the next tick rebuild the feeder's curves */
-    ReliefTrader(Book book, Trader trader, OrderCloser closer, ReliefQuoter quoter, Runnable requestCurves) {
+    ReliefTrader(
+            Book book,
+            Trader trader,
+            Matcher matcher,
+            OrderCloser closer,
+            ReliefQuoter quoter,
+            Runnable requestCurves) {
+        this.matcher = matcher;
         this.book = book;
         this.trader = trader;
         this.closer = closer;
@@ -173,7 +181,7 @@ final class ReliefTrader implements ReliefExecutor {
                 int row = selling ? Horizon.toOppositeRow(getRow(lot)) : getRow(lot);
                 long watts = quoter.computeWatts(
                         order, row, selling ? -lot.cost() : lot.cost(), remainingWh, remainingWatts[index]);
-                if (watts > 0) {
+                if (watts > 0 && watts >= matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row))) {
                     remainingWatts[index] -= watts;
                     remainingWh -= quoter.computeAddedWh(row, watts);
                     countedDevices.add(orders.getDevice(order));

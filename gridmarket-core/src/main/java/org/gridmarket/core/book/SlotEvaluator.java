@@ -34,7 +34,7 @@ final class SlotEvaluator {
     }
 
     /**
-     * Selects the order to evaluate, and loads its {@link HomeBookings}.
+     * Selects the order to evaluate, and loads its {@link HomeBookings}. The workspace must hold its schedule.
      *
      * @param othersWait whether orders of lower rank are yet to be served, so that the order yields part slots at the gate too
      */
@@ -56,7 +56,7 @@ final class SlotEvaluator {
      */
     Constraint evaluateSlot(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
-        if (!offers.isOpenTo(row, level)) {
+        if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
         }
         cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
@@ -76,11 +76,19 @@ final class SlotEvaluator {
         return Constraint.NONE;
     }
 
+    private boolean cannotReachMinimum(int slot, int row) {
+        return offers.lacksHeadroom(row, level, orders.getMinWatts(order))
+                && book.workspace.schedule.getPeakWatts(
+                                book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot))
+                        == 0;
+    }
+
     private Constraint findHeadroomConstraint(int row) {
         if (!book.boundary.isOpen(row)) {
             return Constraint.NOT_OPEN;
         }
-        return offers.getFreeWatts(row) == 0 || book.horizon.hasReachedGate(Horizon.toSlot(row))
+        return offers.getFreeWatts(row) < Math.max(1, orders.getMinWatts(order))
+                        || book.horizon.hasReachedGate(Horizon.toSlot(row))
                 ? Constraint.NO_HEADROOM
                 : Constraint.HOLDBACK;
     }

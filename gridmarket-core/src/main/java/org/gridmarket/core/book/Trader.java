@@ -93,11 +93,21 @@ final class Trader {
     /**
      * Lowers a fill by up to {@code watts}, and returns by how much. This is a reverse trade: it stops where the flow
      * that relies on the fill's relief would exceed the headroom.
+     *
+     * <p>A fill that would fall below the order's minimum power is removed whole. If the headroom does not allow that, a release stops at the minimum. A curtailment does not, because the limit comes first.
      */
     int reduce(int order, int fill, long watts, FillKind kind) {
         int slot = horizon.getSlot(schedule.getStart(fill));
-        long reducedWatts = Math.min(watts, schedule.getWatts(fill));
-        reducedWatts = Math.min(reducedWatts, getReducibleWatts(order, fill, kind));
+        int heldWatts = schedule.getWatts(fill);
+        long reducibleWatts = Math.min(heldWatts, getReducibleWatts(order, fill, kind));
+        long reducedWatts = Math.min(watts, reducibleWatts);
+        if (reducedWatts > 0 && orders.isBelowMinimum(order, heldWatts - reducedWatts)) {
+            if (reducibleWatts == heldWatts) {
+                reducedWatts = heldWatts;
+            } else if (kind == FillKind.RELEASE && heldWatts >= orders.getMinWatts(order)) {
+                reducedWatts = (long) heldWatts - orders.getMinWatts(order);
+            }
+        }
         if (reducedWatts <= 0) {
             return 0;
         }

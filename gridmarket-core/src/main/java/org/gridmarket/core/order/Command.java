@@ -45,6 +45,7 @@ public record Command(
         hash = Hashing.combine(hash, terms.deadlineMillis());
         hash = Hashing.combine(hash, terms.maxPowerWatts());
         hash = Hashing.combine(hash, terms.serviceLevel().ordinal());
-        return Hashing.combine(hash, terms.limitPrice());
+        hash = Hashing.combine(hash, terms.limitPrice());
+        return terms.hasMinPower() ? Hashing.combine(hash, terms.minPowerWatts()) : hash;
     }
 }

@@ -27,7 +27,10 @@ public final class DeviceTable {
     private static final int ID = 10;
     private static final int INLINE_ID_WORDS = 4;
 
-    private final Table devices = new Table(0, ID + INLINE_ID_WORDS + 1);
+    /** The minimum power less its kind's default. Format version 1 lacks this column. */
+    private static final int MIN_WATTS_OFFSET = ID + INLINE_ID_WORDS + 1;
+
+    private final Table devices = new Table(0, MIN_WATTS_OFFSET + 1);
     private final TextColumn deviceIds = new TextColumn(devices, ID, INLINE_ID_WORDS);
     private final Table homes = new Table(0, 1);
     private final TextColumn homeIds = new TextColumn(homes, 0, 0);
@@ -61,6 +64,10 @@ public final class DeviceTable {
         devices.set(device, RATING_WATTS, (int) attributes.maxImportWatts());
         devices.set(device, RATING_WATTS + 1, (int) attributes.maxExportWatts());
         devices.set(device, KIND, attributes.kind().ordinal());
+        devices.set(
+                device,
+                MIN_WATTS_OFFSET,
+                (int) attributes.minPowerWatts() - attributes.kind().getDefaultMinPowerWatts());
         setLastPosition(device, DeviceEvent.NO_POSITION);
         return device;
     }
@@ -72,7 +79,12 @@ public final class DeviceTable {
                 feederId,
                 getKind(device),
                 getRatingWatts(device, Direction.IMPORT),
-                getRatingWatts(device, Direction.EXPORT));
+                getRatingWatts(device, Direction.EXPORT),
+                getMinWatts(device));
+    }
+
+    public int getMinWatts(int device) {
+        return getKind(device).getDefaultMinPowerWatts() + devices.get(device, MIN_WATTS_OFFSET);
     }
 
     public String getId(int device) {
@@ -137,7 +149,7 @@ public final class DeviceTable {
     }
 
     public void transfer(Codec codec) {
-        devices.transfer(codec);
+        devices.transfer(codec, MIN_WATTS_OFFSET);
         deviceIds.transfer(codec);
         homes.transfer(codec);
         homeIds.transfer(codec);

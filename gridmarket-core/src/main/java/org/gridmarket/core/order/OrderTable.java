@@ -42,7 +42,8 @@ public final class OrderTable {
     private static final int PREVIOUS = ID + INLINE_ID_WORDS + 1;
 
     private static final int ARRIVAL_STAMP = PREVIOUS + 1;
-    private static final int COLUMN_COUNT = ARRIVAL_STAMP + 1;
+    private static final int MIN_WATTS = ARRIVAL_STAMP + 1;
+    private static final int COLUMN_COUNT = MIN_WATTS + 1;
 
     /** The unit of an arrival stamp, with which 32 bits cover over a year. */
     private static final int ARRIVAL_STAMP_MILLIS = 10;
@@ -56,6 +57,7 @@ public final class OrderTable {
     private static final int DEFERRED = 128;
     private static final int ELAPSED_PERCENT_SHIFT = 8;
     private static final int ELAPSED_PERCENT_MASK = 127;
+    private static final int OWN_MIN_POWER = 1 << 15;
 
     /** The flags' upper bits hold the schedule's length, so that a prefetch need not wait for it. */
     private static final int SCHEDULE_LENGTH_SHIFT = 16;
@@ -229,7 +231,9 @@ public final class OrderTable {
      * Replaces the terms. A window cannot reach further into the past than it already did at {@code nowSecond}, so its
      * start is when the order could first have been served.
      */
-    public void setTerms(int order, OrderTerms terms, int ratingWatts, long nowSecond) {
+    public void setTerms(int order, OrderTerms terms, DeviceTable devices, long nowSecond) {
+        int ratingWatts = devices.getRatingWatts(getDevice(order), getDirection(order));
+        long minWatts = terms.hasMinPower() ? terms.minPowerWatts() : devices.getMinWatts(getDevice(order));
         long oldStart = getEnergyWh(order) == 0 ? nowSecond : Math.min(nowSecond, getEarliestStart(order));
         countLiveEnergy(order, -1);
         orders.set(
@@ -241,6 +245,8 @@ public final class OrderTable {
         orders.set(order, DEADLINE, (int) (terms.deadlineMillis() / 1000));
         orders.set(order, MAX_WATTS, (int) terms.maxPowerWatts());
         orders.set(order, USABLE_WATTS, (int) Math.min(terms.maxPowerWatts(), ratingWatts));
+        orders.set(order, MIN_WATTS, (int) Math.min(minWatts, getUsableWatts(order)));
+        setFlag(order, OWN_MIN_POWER, terms.hasMinPower());
         orders.set(
                 order,
                 MAX_COST,
@@ -259,7 +265,8 @@ public final class OrderTable {
                 deadlineMillis,
                 orders.get(order, MAX_WATTS),
                 ServiceLevel.ALL.get(getLevel(order)),
-                limitPrice);
+                limitPrice,
+                hasFlag(order, OWN_MIN_POWER) ? getMinWatts(order) : OrderTerms.DEVICE_MIN_POWER);
     }
 
     /** Returns a copy of the order's row, with which {@link #restoreRow} undoes {@link #setTerms}. */
@@ -357,6 +364,16 @@ public final class OrderTable {
     /** Returns the lesser of the order's maximum power and its device's rating. */
     public int getUsableWatts(int order) {
         return orders.get(order, USABLE_WATTS);
+    }
+
+    /** Returns the lowest power of a fill, which is at most the {@linkplain #getUsableWatts usable power}. */
+    public int getMinWatts(int order) {
+        return orders.get(order, MIN_WATTS);
+    }
+
+    /** Returns whether the order's device cannot follow a fill of {@code watts}. */
+    public boolean isBelowMinimum(int order, long watts) {
+        return watts > 0 && watts < getMinWatts(order);
     }
 
     /** Returns the limit price of a buy, the negated limit price of a sell, or {@link Integer#MAX_VALUE}. */

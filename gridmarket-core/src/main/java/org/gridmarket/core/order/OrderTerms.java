@@ -10,6 +10,7 @@ import org.gridmarket.core.Limits;
  * @param energyWh the total energy, including what an amended order has already received
  * @param earliestStartMillis the start of the window; any past time, such as 0, means now
  * @param limitPrice the worst acceptable price in pence per MWh, or {@link #NO_LIMIT_PRICE}
+ * @param minPowerWatts the lowest power of a fill, or {@link #DEVICE_MIN_POWER}
  */
 public record OrderTerms(
         Side side,
@@ -18,12 +19,19 @@ public record OrderTerms(
         long deadlineMillis,
         long maxPowerWatts,
         ServiceLevel serviceLevel,
-        int limitPrice) {
+        int limitPrice,
+        long minPowerWatts) {
     public static final int NO_LIMIT_PRICE = Integer.MIN_VALUE;
+
+    /** Selects the device's minimum power, or the order's maximum if that is lower. */
+    public static final long DEVICE_MIN_POWER = -1;
 
     public OrderTerms {
         Limits.checkEnergy("energy", energyWh);
         Limits.checkPower("max power", maxPowerWatts, 1, Limits.MAX_DEVICE_WATTS);
+        if (minPowerWatts != DEVICE_MIN_POWER) {
+            Limits.checkPower("min power", minPowerWatts, 0, maxPowerWatts);
+        }
         Limits.checkTime("earliest start", earliestStartMillis);
         Limits.checkTime("deadline", deadlineMillis);
         if (deadlineMillis <= earliestStartMillis) {
@@ -33,6 +41,29 @@ public record OrderTerms(
         if (limitPrice != NO_LIMIT_PRICE) {
             Limits.checkPrice("limit price", limitPrice);
         }
+    }
+
+    public OrderTerms(
+            Side side,
+            long energyWh,
+            long earliestStartMillis,
+            long deadlineMillis,
+            long maxPowerWatts,
+            ServiceLevel serviceLevel,
+            int limitPrice) {
+        this(
+                side,
+                energyWh,
+                earliestStartMillis,
+                deadlineMillis,
+                maxPowerWatts,
+                serviceLevel,
+                limitPrice,
+                DEVICE_MIN_POWER);
+    }
+
+    public boolean hasMinPower() {
+        return minPowerWatts != DEVICE_MIN_POWER;
     }
 
     public boolean hasLimitPrice() {

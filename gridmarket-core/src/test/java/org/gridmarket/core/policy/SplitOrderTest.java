@@ -35,7 +35,8 @@ class SplitOrderTest {
         List<String> deviceIds = IntStream.range(0, HOME_COUNT)
                 .mapToObj(index -> "device-" + index)
                 .toList();
-        deviceIds.forEach(id -> grid.enrolDevice(new Device(id, id, "feeder", DeviceKind.EV, RATING_WATTS, 0)));
+        deviceIds.forEach(id ->
+                grid.enrolDevice(new Device(id, id, "feeder", DeviceKind.EV, RATING_WATTS, 0, /* minPowerWatts= */ 0)));
         String splittingId = deviceIds.get(3);
         for (int firstSlot = 4; firstSlot < 7 * 48; firstSlot += 48) {
             grid.advanceTo(toSlotMillis(firstSlot - 4));

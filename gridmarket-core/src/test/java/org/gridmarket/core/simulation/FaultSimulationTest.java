@@ -28,6 +28,11 @@ class FaultSimulationTest {
     }
 
     @Test
+    void invariantsHoldWithMinimumPowers() throws Exception {
+        checkSeeds(RandomWorkload.Profile.MINIMUM_POWER, 100);
+    }
+
+    @Test
     void invariantsHoldWithTightLimits() throws Exception {
         checkSeeds(RandomWorkload.Profile.TIGHT, 100);
     }

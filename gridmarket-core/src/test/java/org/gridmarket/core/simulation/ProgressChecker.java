@@ -58,6 +58,7 @@ final class ProgressChecker {
     private static final long MIN_DEADBAND_WATTS = 200;
 
     private final TestGrid grid;
+    private final long strandedWatts;
     private final List<Violation> violations = new ArrayList<>();
 
     private record Violation(Invariant invariant, long stepWatts, Supplier<String> message) {
@@ -70,6 +71,7 @@ final class ProgressChecker {
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
+        strandedWatts = sumMinimumWatts();
     }
 
     /** Ticks until all liveness invariants have held for {@link #STABLE_SECONDS}, or throws when the timeout has passed. */
@@ -248,7 +250,7 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
-                            || headroomWatts < MIN_USABLE_WATTS + sumDeadbandWatts(slot, direction),
+                            || headroomWatts < MIN_USABLE_WATTS + strandedWatts + sumDeadbandWatts(slot, direction),
                     () -> computeTradeStepWatts(slot),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
@@ -259,7 +261,7 @@ final class ProgressChecker {
                 device.device().feederId(), slot, order.terms().side().getDirection());
         expectProgress(
                 Invariant.NO_IDLE_HEADROOM,
-                headroomWatts < MIN_USABLE_WATTS
+                headroomWatts < MIN_USABLE_WATTS + strandedWatts
                         || !canUsePower(device, order, slot)
                         || !acceptsEnergyPrice(device.device(), order.terms(), slot),
                 () -> computeTradeStepWatts(slot),
@@ -278,6 +280,13 @@ final class ProgressChecker {
                         .map(watts ->
                                 Math.max(MIN_DEADBAND_WATTS, watts * getParameter(Parameter.DEADBAND_PERMILLE) / 1000))
                         .sum();
+    }
+
+    /** Returns the headroom that feeders may hold for devices that need more of it to start. */
+    private long sumMinimumWatts() {
+        return grid.listDeviceIds().stream()
+                .mapToLong(id -> grid.getDevice(id).device().minPowerWatts())
+                .sum();
     }
 
     private int findLastGatedSlot() {

@@ -37,7 +37,9 @@ public final class RandomWorkload {
         STANDARD(1, 6, MAX_LIMIT_WATTS),
 
         /** Deeper trees with less headroom, in which curtailments wait for each other far more often. */
-        TIGHT(5, 12, 20_000);
+        TIGHT(5, 12, 20_000),
+        /** As {@link #STANDARD}, with one device on each feeder that has a minimum power. */
+        MINIMUM_POWER(1, 6, MAX_LIMIT_WATTS);
 
         private final int minNodeCount;
         private final int zeroLimitPercent;
@@ -122,7 +124,8 @@ public final class RandomWorkload {
                     feederId,
                     DeviceKind.BATTERY,
                     random.chooseInt(3000, 7000, 22_000),
-                    random.chooseInt(0, 5000, 11_000, 22_000)));
+                    random.chooseInt(0, 5000, 11_000, 22_000),
+                    index == 1 && profile == Profile.MINIMUM_POWER ? DeviceKind.EV.getDefaultMinPowerWatts() : 0));
         }
     }
 
