@@ -173,16 +173,17 @@ public final class EventSubscription extends Subscription {
     /** Returns false, with the position at the first undelivered event, if the subscription ends on the way. */
     private boolean deliverEach(EventListener receiver, int shardId, List<DecodedEvent> events) {
         for (DecodedEvent event : events) {
-            try {
-                if (!getCompletion().isDone()) {
-                    receiver.onEvent(shardId, event);
-                    continue;
-                }
-            } catch (RuntimeException exception) {
-                fail(exception);
+            if (getCompletion().isDone()) {
+                positionsByShardId.put(shardId, event.getPosition());
+                return false;
             }
-            positionsByShardId.put(shardId, event.getPosition());
-            return false;
+            try {
+                receiver.onEvent(shardId, event);
+            } catch (RuntimeException exception) {
+                positionsByShardId.put(shardId, event.getPosition());
+                fail(exception);
+                return false;
+            }
         }
         return true;
     }
