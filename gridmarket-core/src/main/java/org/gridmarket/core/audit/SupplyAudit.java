@@ -2,19 +2,24 @@ package org.gridmarket.core.audit;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 
 /**
@@ -22,9 +27,7 @@ import org.gridmarket.core.settlement.SettlementRow;
  * not change once trading had begun. Use one instance for each shard, and {@linkplain #addAll add} them. It is not thread-safe.
  */
 public final class SupplyAudit {
-    private static final double MAX_DEVIATION = 0.01;
-    private static final double MILLIS_PER_HOUR = 3_600_000;
-    private static final double UNITS_PER_POUND = 1e8;
+    private static final BigInteger COST_PER_ALLOWED_DEVIATION = BigInteger.valueOf(100);
 
     /** The market time that a new base load gets to reach the prices of every feeder. */
     private static final long PROPAGATION_MILLIS = 60_000;
@@ -50,8 +53,7 @@ public final class SupplyAudit {
         final Map<String, TimedLoad> baseLoadsByMarketId = new HashMap<>();
         long firstTradeMillis = Long.MAX_VALUE;
         long importWh;
-        double paidToSupply;
-        double supplySpread;
+        Money money = Money.ZERO;
         boolean unbalanced;
 
         void add(Slot other) {
@@ -60,8 +62,7 @@ public final class SupplyAudit {
                     marketId, load, (first, second) -> first.setMillis > second.setMillis ? first : second));
             firstTradeMillis = Math.min(firstTradeMillis, other.firstTradeMillis);
             importWh += other.importWh;
-            paidToSupply += other.paidToSupply;
-            supplySpread += other.supplySpread;
+            money = money.plus(other.money);
             unbalanced |= other.unbalanced;
         }
     }
@@ -135,8 +136,7 @@ public final class SupplyAudit {
 
     public void accept(SettlementRow row) {
         Slot slot = getTree(row.nodeId()).getSlot(row.slotStartMillis());
-        slot.paidToSupply += row.money().paidToSupply().doubleValue();
-        slot.supplySpread += row.money().supplySpread().doubleValue();
+        slot.money = slot.money.plus(row.money());
     }
 
     /** Receives a row of a slot that has not closed, and so may still await a balancing round. */
@@ -182,31 +182,24 @@ public final class SupplyAudit {
         return slotCount;
     }
 
-    private record Comparison(long startMillis, double paid, double cost, double deviation) {}
+    private record Comparison(long startMillis, BigInteger paid, BigInteger cost, BigInteger deviation) {}
 
     private static void checkTree(String rootId, List<Comparison> comparisons, Violations violations) {
-        double totalCost = 0;
-        double totalDeviation = 0;
-        Comparison worst = new Comparison(0, 0, 0, 0);
-        for (Comparison comparison : comparisons) {
-            totalCost += Math.abs(comparison.cost);
-            totalDeviation += comparison.deviation;
-            worst = comparison.deviation > worst.deviation ? comparison : worst;
-        }
-        if (totalDeviation > MAX_DEVIATION * totalCost) {
+        BigInteger cost = comparisons.stream().map(slot -> slot.cost.abs()).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger deviation = comparisons.stream().map(Comparison::deviation).reduce(BigInteger.ZERO, BigInteger::add);
+        if (deviation.multiply(COST_PER_ALLOWED_DEVIATION).compareTo(cost) > 0) {
+            Comparison worst = Collections.max(comparisons, Comparator.comparing(Comparison::deviation));
             violations.add(
                     Check.SUPPLY_COST,
-                    String.format(
-                            Locale.ROOT,
-                            "payments to the supplier of '%s' deviate by GBP %.2f from a merit-order cost of GBP %.2f;"
-                                    + " slot %s paid GBP %.2f for a cost of GBP %.2f",
-                            rootId,
-                            totalDeviation / UNITS_PER_POUND,
-                            totalCost / UNITS_PER_POUND,
-                            Instant.ofEpochMilli(worst.startMillis),
-                            worst.paid / UNITS_PER_POUND,
-                            worst.cost / UNITS_PER_POUND));
+                    "payments to the supplier of '" + rootId + "' deviate by " + formatPounds(deviation)
+                            + " from a merit-order cost of " + formatPounds(cost) + "; slot "
+                            + Instant.ofEpochMilli(worst.startMillis) + " paid " + formatPounds(worst.paid)
+                            + " for a cost of " + formatPounds(worst.cost));
         }
+    }
+
+    private static String formatPounds(BigInteger amount) {
+        return "GBP " + Units.toPounds(amount).setScale(2, RoundingMode.HALF_UP);
     }
 
     private static boolean hasOneCurve(Tree tree, long startMillis, long fromMillis) {
@@ -228,31 +221,33 @@ public final class SupplyAudit {
     private Comparison compareSlot(Tree tree, long startMillis) {
         Slot slot = tree.getSlot(startMillis);
         List<Tranche> tranches = slot.publications.iterator().next();
-        double baseWh = toEnergyWh(listBaseLoads(tree, startMillis).stream()
+        long baseWatts = listBaseLoads(tree, startMillis).stream()
                 .mapToLong(TimedLoad::watts)
-                .sum());
-        double cost = computeCost(tranches, baseWh + slot.importWh) - computeCost(tranches, baseWh);
-        double deviation =
-                slot.unbalanced ? cost - slot.paidToSupply - slot.supplySpread : Math.abs(cost - slot.paidToSupply);
+                .sum();
+        BigInteger cost = BigInteger.valueOf(computeCost(tranches, baseWatts, slot.importWh));
+        BigInteger underpayment = cost.subtract(slot.money.paidToSupply());
+        BigInteger deviation = slot.unbalanced ? underpayment.subtract(slot.money.supplySpread()) : underpayment.abs();
         // Each market rounds its part of every tranche edge to a whole Wh.
-        double rounding = (double) tree.marketCount
-                * (tranches.get(tranches.size() - 1).price() - tranches.get(0).price());
-        return new Comparison(startMillis, slot.paidToSupply, cost, Math.max(0, deviation - rounding));
+        BigInteger rounding = BigInteger.valueOf((long) tree.marketCount
+                * (tranches.get(tranches.size() - 1).price() - tranches.get(0).price()));
+        return new Comparison(
+                startMillis,
+                slot.money.paidToSupply(),
+                cost,
+                deviation.subtract(rounding).max(BigInteger.ZERO));
     }
 
     /** The first tranche also takes net export, and the last any load beyond the published quantity. */
-    private double computeCost(List<Tranche> tranches, double loadWh) {
-        double cost = loadWh * tranches.get(0).price();
-        double edgeWh = 0;
+    private long computeCost(List<Tranche> tranches, long baseWatts, long importWh) {
+        long cost = importWh * tranches.get(0).price();
+        long edgeWatts = -baseWatts;
         for (int index = 1; index < tranches.size(); index++) {
-            edgeWh += toEnergyWh(tranches.get(index - 1).quantityWatts());
-            cost += Math.max(0, loadWh - edgeWh)
+            edgeWatts += tranches.get(index - 1).quantityWatts();
+            long edgeWh = Units.computeEnergyWh(edgeWatts, slotMillis / 1000);
+            long beyondEdgeWh = Math.max(importWh, edgeWh) - Math.max(0, edgeWh);
+            cost += beyondEdgeWh
                     * (tranches.get(index).price() - tranches.get(index - 1).price());
         }
         return cost;
-    }
-
-    private double toEnergyWh(long watts) {
-        return watts * (slotMillis / MILLIS_PER_HOUR);
     }
 }
