@@ -51,6 +51,8 @@ final class Book {
 
     /** Null unless a home or a device has many orders. */
     private @Nullable BookingCache cache;
+    /** A Bloom filter of the homes with entries in the cache, so that other homes' commands do not read it. */
+    private long cachedHomeMask;
 
     Book(
             List<String> pathIds,
@@ -102,25 +104,36 @@ final class Book {
     }
 
     boolean yieldsPartSlot(int order, int row) {
-        return getCoveredSeconds(order, Horizon.toSlot(row)) < horizon.getSlotSeconds()
-                && policy.yieldsPartSlot(order, row, maker.getRentLevel(row) == RentLadder.TOP_LEVEL);
+        // The rent level is read only if it decides, because that is usually a cache miss.
+        return policy.yieldsPartSlot(order, row, true)
+                && (policy.yieldsPartSlot(order, row, false) || maker.getRentLevel(row) == RentLadder.TOP_LEVEL);
     }
 
     /** Must precede any change to {@code order}. With {@link OrderTable#NONE}, it must precede the addition of an order. */
     void excludeFromCache(int order) {
-        if (cache != null && cache.slotStartSecond != horizon.getStartSecond(0)) {
-            cache = null;
-        } else if (cache != null) {
+        if (cache == null || (order != OrderTable.NONE && (cachedHomeMask & toHomeBit(order)) == 0)) {
+            return;
+        }
+        if (cache.slotStartSecond == horizon.getStartSecond(0)) {
             cache.excludeOrder(this, order);
+        } else {
+            cache = null;
         }
     }
 
-    /** {@code excludedOrder} must be the last argument of {@link #excludeFromCache}. */
+    /** Returns the cache of the current slot, ready for an entry of the home of {@code excludedOrder}. */
     BookingCache getOrCreateCache(int excludedOrder) {
-        if (cache == null) {
-            cache = new BookingCache(horizon.getStartSecond(0), excludedOrder);
+        if (cache == null || cache.slotStartSecond != horizon.getStartSecond(0)) {
+            cache = new BookingCache(horizon.getStartSecond(0));
+            cachedHomeMask = 0;
         }
+        cachedHomeMask |= toHomeBit(excludedOrder);
+        cache.excludeOrder(this, excludedOrder);
         return cache;
+    }
+
+    private long toHomeBit(int order) {
+        return 1L << (orders.getHome(order) % Long.SIZE);
     }
 
     OrderStatus getStatus(int order) {

@@ -19,11 +19,10 @@ final class BookingCache {
     final Int2ObjectMap<DeviceLoad> deviceLoads = new Int2ObjectOpenHashMap<>();
     final Int2ObjectMap<CostFloors> homeCostFloors = new Int2ObjectOpenHashMap<>();
 
-    private int excludedOrder;
+    private int excludedOrder = OrderTable.NONE;
 
-    BookingCache(long slotStartSecond, int excludedOrder) {
+    BookingCache(long slotStartSecond) {
         this.slotStartSecond = slotStartSecond;
-        this.excludedOrder = excludedOrder;
     }
 
     static int toKey(int deviceOrHome, Direction direction) {

@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.OrderIndex;
 import org.gridmarket.core.order.OrderTable;
 
 /**
@@ -13,11 +15,14 @@ public final class CommandPrefetcher {
     /** Enough commands to overlap, and few enough for their state to stay in the cache. */
     public static final int WINDOW_SIZE = 32;
 
+    /** The orders of a home's other devices are loaded only if it has at most this many devices. */
+    private static final int MAX_HOME_DEVICE_COUNT = 4;
+
     private final Workspace workspace;
     private final Feeder[] feeders = new Feeder[WINDOW_SIZE];
-    private final Book[] books = new Book[WINDOW_SIZE];
+    private final Book[] books = new Book[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
     private final int[] devices = new int[WINDOW_SIZE];
-    private final int[] orders = new int[WINDOW_SIZE];
+    private final int[] orders = new int[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
     private int size;
 
     public CommandPrefetcher(Workspace workspace) {
@@ -33,6 +38,9 @@ public final class CommandPrefetcher {
     /** Loads the state of the added devices, and empties the window. */
     public void prefetchWindow() {
         workspace.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes();
+        for (int index = size - 1; index >= 0; index--) {
+            addOppositeOrders(books[index], devices[index]);
+        }
         while (size > 0) {
             workspace.prefetchedSum += prefetchOrderRows() + followOrders();
         }
@@ -83,6 +91,23 @@ public final class CommandPrefetcher {
         return sum;
     }
 
+    /** Appends the lists of the home's other devices from which a command of {@code device} takes its cost floors. */
+    private void addOppositeOrders(Book book, int device) {
+        OrderIndex index = book.orders.getIndex();
+        int home = book.devices.getHome(device);
+        if (index.getOrderCount(home, Direction.EXPORT) == 0 || index.getDeviceCount(home) > MAX_HOME_DEVICE_COUNT) {
+            return;
+        }
+        Direction opposite =
+                index.getFirstOrder(device, Direction.EXPORT) == OrderTable.NONE ? Direction.EXPORT : Direction.IMPORT;
+        for (int other = index.getFirstDevice(home); other != OrderTable.NONE; other = index.getNextDevice(other)) {
+            if (other != device) {
+                books[size] = book;
+                orders[size++] = index.getFirstOrder(other, opposite);
+            }
+        }
+    }
+
     /** Loads each device's current order, and drops the devices that have no more. */
     private int prefetchOrderRows() {
         int sum = 0;
@@ -91,7 +116,6 @@ public final class CommandPrefetcher {
             if (orders[index] != OrderTable.NONE) {
                 sum += books[index].orders.prefetchRow(orders[index]);
                 books[keptCount] = books[index];
-                devices[keptCount] = devices[index];
                 orders[keptCount++] = orders[index];
             }
         }

@@ -28,7 +28,6 @@ final class HomeBookings {
 
     void load(Book book, int order) {
         OrderTable orders = book.orders;
-        book.excludeFromCache(order);
         usableWatts = orders.getUsableWatts(order);
         siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
         if (siblingLoad != null) {

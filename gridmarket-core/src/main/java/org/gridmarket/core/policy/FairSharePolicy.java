@@ -122,9 +122,12 @@ public final class FairSharePolicy implements AllocationPolicy {
         boolean startsLate =
                 orders.getEarliestStart(order) > Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
         boolean endsEarly = orders.getDeadline(order) < horizon.getEndSecond(slot) && !horizon.isRanked(slot);
-        boolean isPredictedShort = !horizon.hasReachedGate(slot)
-                && (scarcity.isShort(row) || coldStart.expectsShortage(Horizon.toDirection(row)));
-        return (startsLate || endsEarly) && (limitBinds || isPredictedShort) && !isFirstCome();
+        return (startsLate || endsEarly) && (limitBinds || isPredictedShort(row)) && !isFirstCome();
+    }
+
+    private boolean isPredictedShort(int row) {
+        return !horizon.hasReachedGate(Horizon.toSlot(row))
+                && (coldStart.expectsShortage(Horizon.toDirection(row)) || scarcity.isShort(row));
     }
 
     @Override
@@ -164,7 +167,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     @Override
     public void finishRevision(int order, long oldClaimedWh) {
         if (oldClaimedWh != UNTRACKED_CLAIM) {
-            withdrawalPenalty.finishRevision(order, oldClaimedWh);
+            withdrawalPenalty.finishRevision(order, oldClaimedWh, shortfalls.getLevelShortfallPpm(order));
         }
     }
 

@@ -68,13 +68,17 @@ final class ScarcityForecast {
     /** Records that an order waited for power for {@code seconds} of the current slot. */
     void recordDenial(Direction direction, long seconds) {
         waitedSeconds[direction.getIndex()] += seconds;
-        long deviceSeconds = (long) devices.getDeviceCount() * horizon.getSlotSeconds();
+    }
+
+    private void updateWaitingPercent(Direction direction) {
+        long deviceSeconds = (long) Math.max(1, devices.getDeviceCount()) * horizon.getSlotSeconds();
         long percent = (waitedSeconds[direction.getIndex()] * 100 + deviceSeconds - 1) / deviceSeconds;
         waitingPercents[toDayRow(Horizon.toRow(0, direction))] = (byte) Math.min(100, percent);
     }
 
     /** Records that an order whose window began at {@code startSecond} has expired unserved. */
     void recordUnservedOrder(long startSecond, Direction direction) {
+        updateWaitingPercent(direction);
         int firstSlot = Math.max(horizon.getSlot(startSecond), 1 - shortagePercents.length / Horizon.ROWS_PER_SLOT);
         for (int slot = firstSlot; slot <= 0; slot++) {
             int dayRow = toDayRow(Horizon.toRow(slot, direction));
@@ -85,6 +89,7 @@ final class ScarcityForecast {
     /** Starts a new occurrence of the next slot. */
     void closeSlot() {
         for (Direction direction : Direction.BOTH) {
+            updateWaitingPercent(direction);
             int dayRow = toDayRow(Horizon.toRow(1, direction));
             shortagePercents[dayRow] = (byte) (shortagePercents[dayRow] * DAILY_RETENTION_PERCENT / 100);
             waitingPercents[dayRow] = 0;
@@ -116,6 +121,6 @@ final class ScarcityForecast {
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, shortagePercents, peakPercents);
+        Collections.addAll(objects, this, shortagePercents, peakPercents, waitedSeconds);
     }
 }

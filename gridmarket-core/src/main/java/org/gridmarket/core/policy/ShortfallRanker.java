@@ -1,8 +1,7 @@
 package org.gridmarket.core.policy;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
@@ -13,6 +12,7 @@ import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks an order by its service level and its home's projected shortfall: the history, plus what is unfilled, minus what the
@@ -45,6 +45,9 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
         /** The energy that the rest of the windows could deliver at full power. */
         long remainingWindowWh;
 
+        /** The orders' summed power, up to the device's rating. */
+        long watts;
+
         long startSecond = Long.MAX_VALUE;
         long endSecond;
     }
@@ -56,8 +59,10 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
     private final Shortfalls shortfalls;
     private final DemandCap demandCap;
     private final int lastRankedSlot;
-    private final Int2ObjectMap<Demand> demandsByOrder = new Int2ObjectOpenHashMap<>(0);
+
     private final IntArrayList deviceOrders = new IntArrayList();
+    /** Empty until an order has siblings. */
+    private @Nullable Demand[] demandsByOrder = {};
 
     ShortfallRanker(
             Boundary boundary, DeviceTable devices, OrderTable orders, Shortfalls shortfalls, DemandCap demandCap) {
@@ -77,23 +82,28 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
             addOrder(demand, order);
             return computeRank(order, demand);
         }
-        if (!demandsByOrder.containsKey(order)) {
+        if (demandsByOrder.length == 0) {
+            demandsByOrder = new Demand[orders.getRowCount()];
+        }
+        if (demandsByOrder[order] == null) {
             groupSiblings(order);
         }
-        return computeRank(order, demandsByOrder.get(order));
+        return computeRank(order, Objects.requireNonNull(demandsByOrder[order]));
     }
 
     private int computeRank(int order, Demand demand) {
-        int ratingWatts = devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
-        long ratedWh = Units.computeEnergyWh(ratingWatts, Math.max(0, demand.endSecond - demand.startSecond));
+
+        long ratedWh = Units.computeEnergyWh(demand.watts, Math.max(0, demand.endSecond - demand.startSecond));
         long demandWh = Math.min(
                 demandCap.computeCountedWh(order, demand.energyWh),
                 Math.min(demand.filledWh + demand.feasibleWh, Math.max(ratedWh, demand.filledWh)));
 
         long remainingSeconds =
                 Math.max(0, demand.endSecond - Math.max(demand.startSecond, horizon.getTradingSecond()));
-        long remainingWh = Math.min(demand.remainingWindowWh, Units.computeEnergyWh(ratingWatts, remainingSeconds));
-        long pacedWh = IntegerMath.scale(demandWh, demand.pacedWh, Math.max(1, demand.energyWh));
+        long remainingWh = Math.min(demand.remainingWindowWh, Units.computeEnergyWh(demand.watts, remainingSeconds));
+        long pacedWh = demandWh == demand.energyWh
+                ? demand.pacedWh
+                : IntegerMath.scale(demandWh, demand.pacedWh, demand.energyWh);
 
         long expectedWh = Math.min(pacedWh, remainingWh * MAX_DUTY_PERCENT / 100);
         return toRank(
@@ -117,7 +127,11 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
                 demand = new Demand();
             }
             addOrder(demand, part);
-            demandsByOrder.put(part, demand);
+            if (demand.watts > orders.getUsableWatts(part)) {
+                demand.watts = Math.min(
+                        demand.watts, devices.getRatingWatts(orders.getDevice(part), orders.getDirection(part)));
+            }
+            demandsByOrder[part] = demand;
         }
     }
 
@@ -131,6 +145,7 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
                 unfilledWh, orders.getDeniedWh(order) + orders.computeWindowWh(order, orders.getWaitingSince(order)));
         demand.pacedWh += IntegerMath.scale(energyWh, remainingWh, Math.max(1, orders.computeWindowWh(order, 0)));
         demand.remainingWindowWh += remainingWh;
+        demand.watts += orders.getUsableWatts(order);
         demand.startSecond = Math.min(demand.startSecond, orders.getEarliestStart(order));
         demand.endSecond = Math.max(demand.endSecond, orders.getDeadline(order));
     }

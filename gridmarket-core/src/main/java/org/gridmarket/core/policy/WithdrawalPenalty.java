@@ -16,6 +16,9 @@ final class WithdrawalPenalty {
     /** Inflation by a factor up to this one loses more than it gains. The demand cap allows a factor of about three. */
     private static final int PENALTY_FACTOR = 4;
 
+    /** Below this shortfall of the level, inflation gains less, and the penalty falls in proportion. */
+    private static final int FULL_PENALTY_SHORTFALL_PPM = 200_000;
+
     /** An order claims up to this multiple of what it can still take, so that a cancel near the deadline counts too. */
     private static final int CLAIMED_WINDOW_MULTIPLE = 4;
 
@@ -47,7 +50,7 @@ final class WithdrawalPenalty {
     }
 
     /** Records the change of the claim since {@link #beginRevision} returned {@code oldClaimedWh}. A rise reverses a fall. */
-    void finishRevision(int order, long oldClaimedWh) {
+    void finishRevision(int order, long oldClaimedWh, int levelShortfallPpm) {
         long withdrawnWh = oldClaimedWh - computeClaimedWh(order);
         if (withdrawnWh == 0) {
             return;
@@ -65,7 +68,8 @@ final class WithdrawalPenalty {
             addUnearnedWh(
                     order,
                     IntegerMath.scale(filledWh, filledWh, claimedWh)
-                            - IntegerMath.scale(filledWh, filledWh, Math.max(filledWh, claimedWh + withdrawnWh)));
+                            - IntegerMath.scale(filledWh, filledWh, Math.max(filledWh, claimedWh + withdrawnWh)),
+                    levelShortfallPpm);
         }
     }
 
@@ -82,7 +86,7 @@ final class WithdrawalPenalty {
         return orders.getFilledWh(order) + Math.min(orders.getUnfilledWh(order), CLAIMED_WINDOW_MULTIPLE * windowWh);
     }
 
-    private void addUnearnedWh(int order, long unearnedWh) {
+    private void addUnearnedWh(int order, long unearnedWh, int levelShortfallPpm) {
         orders.updateElapsedPercent(order, horizon.getTradingSecond());
         int weightPercent = Math.max(100, LATE_WITHDRAWAL_WEIGHT * orders.getElapsedPercent(order));
         int home = orders.getHome(order);
@@ -90,7 +94,11 @@ final class WithdrawalPenalty {
         long capacityWh = accounts.getTypicalDailyKwh(home) * BUCKET_PERMILLE;
         accounts.setUnearnedWh(home, IntegerMath.clamp(totalWh, -capacityWh, capacityWh));
         if (totalWh > capacityWh) {
-            accounts.applyPenalty(home, orders.getDirection(order), PENALTY_FACTOR * (totalWh - capacityWh));
+            long penaltyWh = IntegerMath.scale(
+                    PENALTY_FACTOR * (totalWh - capacityWh),
+                    Math.min(levelShortfallPpm, FULL_PENALTY_SHORTFALL_PPM),
+                    FULL_PENALTY_SHORTFALL_PPM);
+            accounts.applyPenalty(home, orders.getDirection(order), penaltyWh);
         }
     }
 

@@ -104,7 +104,7 @@ final class ReferencePolicy {
                     (deliveredWh - deliveredWh * deliveredWh / claimedWh) * Math.max(100, 3 * elapsedPercent) / 100;
             long overflowWh = Math.max(0, home.unearnedWh - 1000 * TYPICAL_DAILY_KWH);
             home.unearnedWh -= overflowWh;
-            home.unservedWh -= 4 * overflowWh;
+            home.unservedWh -= overflowWh * Math.min(4 * PPM, 20 * computeLevelShortfallPpm(order)) / PPM;
             penaltyCount += overflowWh > 0 ? 1 : 0;
         }
         finishOrder(order, 0);
