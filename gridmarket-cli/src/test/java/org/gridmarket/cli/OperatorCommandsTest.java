@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.scenario.Scenario;
@@ -59,6 +61,26 @@ class OperatorCommandsTest {
                 .startsWith("slot_start,node_id")
                 .contains(",north-1,");
         assertThat(runCommand(0, "order cancel ev-1 a/b --json")).contains("\"status\":\"cancelled\"");
+    }
+
+    @Test
+    void repeatedLoadPublishesNewBaseLoadAndSupply(@TempDir Path scenario) throws Exception {
+        for (String name : List.of("network.csv", "devices.csv")) {
+            Files.copy(EXAMPLES_DIRECTORY.resolve("small-network").resolve(name), scenario.resolve(name));
+        }
+        Files.writeString(
+                scenario.resolve("base_load.csv"), "node_id,start,load_kw\nnorth-1,2030-01-16T20:00:00Z,1.234\n");
+        Files.writeString(
+                scenario.resolve("supply.csv"),
+                "published_at,gsp_id,start,price_per_mwh,quantity_kw\n"
+                        + "2030-01-15T17:00:00Z,gsp,2030-01-16T20:00:00Z,777.77,500\n");
+
+        TestCommandLine.runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);
+
+        while (!runCommand(0, "quote north-1").contains("777.77")) {
+            Thread.sleep(50);
+        }
+        assertThat(runCommand(0, "markets north-1 --json")).doesNotContain("\"requestedVersion\":0");
     }
 
     @Test

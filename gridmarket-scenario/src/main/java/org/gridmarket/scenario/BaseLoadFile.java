@@ -25,7 +25,7 @@ final class BaseLoadFile {
     /** Returns each node's loads in time order. */
     static Map<String, List<BaseLoad>> read(Path directory, NetworkFile network, ProblemHandler problems) {
         Map<String, List<BaseLoad>> loadsByNode = new HashMap<>();
-        CsvTable.readOptional(directory.resolve(NAME), COLUMNS, problems, row -> {
+        CsvTable.readOptional(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
             String nodeId = network.readNodeId(row, "node_id");
             BaseLoad load = new BaseLoad(
                     row.getAlignedTime("start", BaseLoad.PERIOD_MILLIS),

@@ -29,7 +29,7 @@ final class DevicesFile {
     private DevicesFile() {}
 
     static void read(Path directory, NetworkFile network, Consumer<Device> action) {
-        try (CsvTable row = CsvTable.open(directory.resolve(NAME), COLUMNS)) {
+        try (CsvTable row = CsvTable.open(ScenarioFiles.findFile(directory, NAME), COLUMNS)) {
             while (row.readRow()) {
                 action.accept(parseDevice(row, network));
             }
@@ -43,7 +43,7 @@ final class DevicesFile {
         Long2ObjectOpenHashMap<String> feedersByHomeHash = new Long2ObjectOpenHashMap<>();
         Set<Long> conflictingHashes = new HashSet<>();
         Map<String, Integer> deviceCounts = new HashMap<>();
-        CsvTable.read(directory.resolve(NAME), COLUMNS, problems, row -> {
+        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
             Device device = parseDevice(row, network);
             long deviceHash = Hashing.hashText(device.id());
             if (!deviceHashes.add(deviceHash)) {
@@ -67,7 +67,11 @@ final class DevicesFile {
     /** Returns the id of every row, malformed or not. */
     static Set<String> readIds(Path directory) {
         Set<String> ids = new HashSet<>();
-        CsvTable.read(directory.resolve(NAME), COLUMNS, problem -> {}, row -> ids.add(row.getId("device_id")));
+        CsvTable.read(
+                ScenarioFiles.findFile(directory, NAME),
+                COLUMNS,
+                problem -> {},
+                row -> ids.add(row.getId("device_id")));
         return ids;
     }
 
@@ -86,7 +90,7 @@ final class DevicesFile {
         List<String> messages = new ArrayList<>();
         Set<String> deviceIds = new HashSet<>();
         Map<String, String> feedersByHome = new HashMap<>();
-        CsvTable.read(directory.resolve(NAME), COLUMNS, reportedProblem -> {}, row -> {
+        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, reportedProblem -> {}, row -> {
             String deviceId = row.getId("device_id");
             if (hashes.contains(Hashing.hashText(deviceId)) && !deviceIds.add(deviceId)) {
                 messages.add(row.describeField("device_id") + ": the device is defined twice");

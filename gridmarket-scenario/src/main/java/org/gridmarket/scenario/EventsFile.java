@@ -25,7 +25,7 @@ final class EventsFile {
     static List<TimedOperation> read(Path directory, NetworkFile network, ProblemHandler problems) {
         List<TimedOperation> events = new ArrayList<>();
         CsvTable.readOptional(
-                directory.resolve(NAME),
+                ScenarioFiles.findFile(directory, NAME),
                 COLUMNS,
                 problems,
                 row -> events.add(new TimedOperation(

@@ -40,7 +40,7 @@ final class NetworkFile {
 
     static NetworkFile read(Path directory, ProblemHandler problems) {
         NetworkFile file = new NetworkFile();
-        CsvTable.readNonEmpty(directory.resolve(NAME), COLUMNS, problems, file::addRow);
+        CsvTable.readNonEmpty(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, file::addRow);
         for (NetworkNode node : file.nodesById.values()) {
             String reason = file.findParentProblem(node);
             if (reason != null) {

@@ -56,7 +56,7 @@ final class OrdersFile implements Cursor<OrderRow> {
 
     /** Implements {@link Scenario#openOrders}. Either pass over the file parses every row before one is returned. */
     static Cursor<OrderRow> openSorted(Path directory, Consumer<String> refusalHandler) {
-        Path file = directory.resolve(NAME);
+        Path file = ScenarioFiles.findFile(directory, NAME);
         if (!Files.exists(file)) {
             return Cursor.of(List.of());
         }

@@ -19,7 +19,7 @@ final class ParametersFile {
     private ParametersFile() {}
 
     static MarketParameters read(Path directory, ProblemHandler problems) {
-        Path file = directory.resolve(NAME);
+        Path file = ScenarioFiles.findFile(directory, NAME);
         Map<String, Long> values = new LinkedHashMap<>();
         Map<String, String> locations = new LinkedHashMap<>();
         CsvTable.readOptional(file, COLUMNS, problems, row -> {

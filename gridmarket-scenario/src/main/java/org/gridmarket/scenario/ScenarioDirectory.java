@@ -37,7 +37,7 @@ final class ScenarioDirectory implements Scenario {
         parameters = ParametersFile.read(directory, problems);
         networkFile = NetworkFile.read(directory, problems);
         Predicate<String> shouldRead =
-                name -> requiredFileNames.contains(name) || Files.exists(directory.resolve(name));
+                name -> requiredFileNames.contains(name) || Files.exists(ScenarioFiles.findFile(directory, name));
         readsDevices = shouldRead.test(DevicesFile.NAME);
         if (readsDevices) {
             DevicesFile.check(directory, networkFile, problems);

@@ -22,10 +22,11 @@ public final class ScenarioValidator {
         ScenarioDirectory scenario = new ScenarioDirectory(directory, problems);
         if (scenario.getTimedOperations().stream()
                 .noneMatch(entry -> entry.operation() instanceof Operation.PublishSupply)) {
-            warnings.accept(directory.resolve(SupplyFile.NAME) + ": no supply is published, so no slot opens");
+            warnings.accept(
+                    ScenarioFiles.findFile(directory, SupplyFile.NAME) + ": no supply is published, so no slot opens");
         }
         Set<String> deviceIds = DevicesFile.readIds(directory);
-        CsvTable.readOptional(directory.resolve(OrdersFile.NAME), OrdersFile.COLUMNS, problems, row -> {
+        CsvTable.readOptional(ScenarioFiles.findFile(directory, OrdersFile.NAME), OrdersFile.COLUMNS, problems, row -> {
             OrderRow order = OrdersFile.parseRow(row, warnings);
             if (order != null && !deviceIds.contains(order.deviceId())) {
                 warnings.accept(row.describeField("device_id") + ": the device is not in " + DevicesFile.NAME);

@@ -26,7 +26,7 @@ final class SupplyFile {
 
     static List<TimedOperation> read(Path directory, NetworkFile network, long slotMillis, ProblemHandler problems) {
         Map<Publication, Map<Long, List<Tranche>>> publications = new LinkedHashMap<>();
-        CsvTable.read(directory.resolve(NAME), COLUMNS, problems, row -> {
+        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
             Publication publication = new Publication(
                     row.getTime("published_at"),
                     network.readNodeId(row, "gsp_id", node -> node.parentId() == null, "the node is not a root"));

@@ -40,11 +40,12 @@ public final class TemporaryDirectory implements AutoCloseable {
 
     /** Atomically replaces the parent's {@code fileName} with this directory's, or deletes it if there is none here. */
     public void publishFile(String fileName) {
+        Path target = ScenarioFiles.findFile(path.resolveSibling(""), fileName);
         try {
             if (Files.exists(path.resolve(fileName))) {
-                DurableFiles.moveAtomically(path.resolve(fileName), path.resolveSibling(fileName));
+                DurableFiles.moveAtomically(path.resolve(fileName), target);
             } else {
-                Files.deleteIfExists(path.resolveSibling(fileName));
+                Files.deleteIfExists(target);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -75,6 +75,17 @@ class ScenarioDirectoryTest {
     }
 
     @Test
+    void readsAndReplacesFilesInAnyLetterCase() {
+        writeFile(directory, "Base_Load.CSV", "node_id,start,load_kw\nf1,2027-01-12T18:00:00Z,8\n");
+
+        ScenarioWriter.write(Scenario.open(directory), directory);
+
+        assertThat(Scenario.open(directory).getBaseLoad("f1"))
+                .map(BaseLoad::watts)
+                .containsExactly(8000L);
+    }
+
+    @Test
     void sortsTheTimelineAndSkipsRowsThatNoMarketAccepts() {
         writeFile(directory, "orders.csv", ORDERS + """
                 2027-01-12T17:30:00Z,cancel,d1,o1

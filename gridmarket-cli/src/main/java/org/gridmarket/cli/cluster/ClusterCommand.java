@@ -221,7 +221,10 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "load", description = "Loads a scenario into a running cluster, or completes an interrupted load.")
+    @Command(
+            name = "load",
+            description =
+                    "Loads a scenario into a running cluster, or publishes its base load and supply to a loaded one.")
     static final class Load extends ClusterAction {
         @Option(names = "--scenario", required = true, paramLabel = "SCENARIO", description = "The scenario directory.")
         private Path scenarioDirectory;
@@ -237,7 +240,12 @@ public final class ClusterCommand {
             ClusterFile clusterFile = cluster.readClusterFile();
             ScenarioLoader loader = new ScenarioLoader(Scenario.open(scenarioDirectory));
             try (GridClient client = GridClient.create(clusterFile)) {
-                loader.loadInto(client, new ClusterMonitor(client, () -> {}));
+                if (!loader.loadInto(client, new ClusterMonitor(client, () -> {}))) {
+                    loader.publishForecasts(client);
+                    output.println(
+                            "The cluster already has this network and its devices. Published base_load.csv and supply.csv over its values;"
+                                    + " limits, margins and parameters are unchanged.");
+                }
             }
             printReadiness(output, clusterFile);
             return true;

@@ -2,6 +2,8 @@ package org.gridmarket.core.audit;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,10 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeCapacity {
     private static final long PENDING = Long.MAX_VALUE;
+    /** The audit checks this much of each gap between forecasts. */
+    private static final long CHECKED_GAP_MILLIS = 48 * BaseLoad.PERIOD_MILLIS;
+    /** The market covers a gap with at least the forecasts from this long before it. */
+    private static final long GAP_LOOKBACK_MILLIS = 6 * CHECKED_GAP_MILLIS;
 
     private final List<LimitChange> limitChanges = new ArrayList<>();
     private final Long2ObjectMap<Load> loadsByPeriod = new Long2ObjectOpenHashMap<>();
     private final Set<Long> pendingPeriods = new HashSet<>();
+    private final LongList gapPeriods = new LongArrayList();
     private final @Nullable NodeCapacity parent;
     private long importLimitWatts;
     private long exportLimitWatts;
@@ -34,6 +41,7 @@ final class NodeCapacity {
 
     /** The base load of one half hour, as the range of the effective and pending forecasts. */
     private static final class Load {
+        boolean published;
         long latestWatts;
         long lowestWatts;
         long highestWatts;
@@ -55,7 +63,10 @@ final class NodeCapacity {
     }
 
     void requestBaseLoad(BaseLoad baseLoad) {
+        gapPeriods.forEach((long periodMillis) -> setLoadRange(periodMillis, 0, 0));
+        gapPeriods.clear();
         Load load = getLoad(baseLoad.startMillis());
+        load.published = true;
         long watts = baseLoad.watts();
         load.latestWatts = watts;
         setLoadRange(baseLoad.startMillis(), Math.min(load.lowestWatts, watts), Math.max(load.highestWatts, watts));
@@ -72,7 +83,36 @@ final class NodeCapacity {
                 setLoadRange(periodMillis, watts, watts);
             }
         }
+        if (!pendingPeriods.isEmpty()) {
+            reserveGaps(fromMillis);
+        }
         pendingPeriods.clear();
+    }
+
+    /** Gives each half hour without a forecast the worst forecast of each direction, as an inverted range. */
+    private void reserveGaps(long fromMillis) {
+        long[] periods = loadsByPeriod
+                .keySet()
+                .longStream()
+                .filter(millis -> loadsByPeriod.get(millis).published)
+                .sorted()
+                .toArray();
+        long highestWatts = 0;
+        long lowestWatts = 0;
+        int firstCountedIndex = periods.length;
+        long nextPeriodMillis = Long.MAX_VALUE;
+        for (int index = periods.length - 1; index >= 0; nextPeriodMillis = periods[index--]) {
+            long gapMillis = Math.min(nextPeriodMillis - BaseLoad.PERIOD_MILLIS, periods[index] + CHECKED_GAP_MILLIS);
+            for (; gapMillis > periods[index] && gapMillis >= fromMillis; gapMillis -= BaseLoad.PERIOD_MILLIS) {
+                while (firstCountedIndex > 0 && periods[firstCountedIndex - 1] >= gapMillis - GAP_LOOKBACK_MILLIS) {
+                    long watts = getLoad(periods[--firstCountedIndex]).latestWatts;
+                    highestWatts = Math.max(highestWatts, watts);
+                    lowestWatts = Math.min(lowestWatts, watts);
+                }
+                setLoadRange(gapMillis, /* lowestWatts= */ highestWatts, /* highestWatts= */ lowestWatts);
+                gapPeriods.add(gapMillis);
+            }
+        }
     }
 
     Bounds computeBounds(long instantMillis) {

@@ -112,6 +112,16 @@ class FlowAuditTest {
     }
 
     @Test
+    void findsHeadroomThatWasSoldPastTheLastForecast() {
+        audit.apply(new Operation.SetBaseLoad("b", List.of(new BaseLoad(START_MILLIS - BaseLoad.PERIOD_MILLIS, 21))));
+        audit.markEffective("b", START_MILLIS - 60_000);
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "to 79 W");
+    }
+
+    @Test
     void countsASiblingsBaseLoadOnceItIsEffective() {
         audit.addChange("a", START_MILLIS, END_MILLIS, 80);
         audit.apply(new Operation.SetBaseLoad("b", List.of(new BaseLoad(START_MILLIS, 21))));

@@ -15,6 +15,7 @@ import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.control.BeginLoadRequest;
@@ -48,8 +49,10 @@ public final class ScenarioLoader {
     /**
      * Loads the network, devices and base load, and the supply and limits known at the cluster's present time. Returns
      * when every market that has supply quotes. A cluster that already holds the scenario is left as it is.
+     *
+     * @return false if the cluster already held the scenario's network and devices
      */
-    public void loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
+    public boolean loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
         if (monitor.awaitHealthy().getLoad().getPhase() == Load.Phase.EMPTY) {
             Parameters parameters = Parameters.newBuilder()
                     .putAllValues(scenario.getParameters().toMap())
@@ -59,17 +62,14 @@ public final class ScenarioLoader {
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
-            return;
+            return false;
         }
         // A status that shows the load also lists each shard that lacks the parameters.
         monitor.awaitStatus(status -> status.getLoad().getPhase() == Load.Phase.EMPTY
                 ? List.of("the load has not begun")
                 : ClusterMonitor.listProblems(status));
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
-        List<Operation.OnMarket> knownOperations = scenario.getTimedOperations().stream()
-                .filter(entry -> entry.timeMillis() <= nowMillis)
-                .map(TimedOperation::operation)
-                .toList();
+        List<Operation.OnMarket> knownOperations = listKnownOperations(nowMillis);
         BatchSender sender = new BatchSender(client.getOperations());
         scenario.forEachSetupOperation(sender::addOperation);
         knownOperations.forEach(sender::addOperation);
@@ -81,6 +81,32 @@ public final class ScenarioLoader {
         FinishLoadRequest request =
                 FinishLoadRequest.newBuilder().setScenarioHash(scenarioHash).build();
         Futures.await(client.callAnyNode(ControlGrpc.getFinishLoadMethod(), request));
+        return true;
+    }
+
+    /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. */
+    public void publishForecasts(GridClient client) {
+        long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
+        BatchSender sender = new BatchSender(client.getOperations());
+        for (NetworkNode node : scenario.getNetwork().getNodes()) {
+            List<BaseLoad> loads = scenario.getBaseLoad(node.id());
+            if (!loads.isEmpty()) {
+                sender.addOperation(new Operation.SetBaseLoad(node.id(), loads));
+            }
+        }
+        // Supply opens slots, so their base load must be in place first.
+        sender.finishBatches();
+        listKnownOperations(nowMillis).stream()
+                .filter(Operation.PublishSupply.class::isInstance)
+                .forEach(sender::addOperation);
+        sender.finishBatches();
+    }
+
+    private List<Operation.OnMarket> listKnownOperations(long nowMillis) {
+        return scenario.getTimedOperations().stream()
+                .filter(entry -> entry.timeMillis() <= nowMillis)
+                .map(TimedOperation::operation)
+                .toList();
     }
 
     /** Returns whether any market of {@code scenario} has an open slot at {@code nowMillis}. */
