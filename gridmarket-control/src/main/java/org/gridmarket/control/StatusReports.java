@@ -112,6 +112,7 @@ public final class StatusReports {
                 .setAppliedIndex(status.appliedIndex())
                 .setLastLogIndex(status.lastLogIndex())
                 .setSnapshotIndex(status.snapshotIndex())
+                .setHasDeferredEntries(status.hasDeferredEntries())
                 .addAllMemberNodeIds(status.members())
                 .setWaitingFor(
                         active || !status.waitingFor().isEmpty()

@@ -51,7 +51,7 @@ class ReplacementTest {
 
     private List<String> observeAbsence(ReplicaStatus.State state, long nowNanos) {
         ReplicaStatus status =
-                new ReplicaStatus("shard-1", state, 1, "a", List.of("a", "b", "c"), List.of("c"), 1, 1, 0, "");
+                new ReplicaStatus("shard-1", state, 1, "a", List.of("a", "b", "c"), List.of("c"), 1, 1, 0, false, "");
         return detector.listDeadNodeIds(VIEW, Map.of(1, status), nowNanos);
     }
 }

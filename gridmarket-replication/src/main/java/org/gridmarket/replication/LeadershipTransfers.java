@@ -98,7 +98,9 @@ final class LeadershipTransfers {
     }
 
     private static boolean isCaughtUp(ProbeReport report, long lastIndex) {
-        return report.getRejoined() && lastIndex - report.getAppliedIndex() <= RaftSettings.MAX_CAUGHT_UP_LAG;
+        return report.getRejoined()
+                && !report.getHasDeferredEntries()
+                && lastIndex - report.getAppliedIndex() <= RaftSettings.MAX_CAUGHT_UP_LAG;
     }
 
     private Status startTransfer(String nodeId) {
@@ -112,8 +114,10 @@ final class LeadershipTransfers {
         Progress progress = getProgress();
         if (!node.isLeader(false)) {
             driver.reportEndedTerm();
+            long completedIndex = Math.max(
+                    progress.completedIndex(), driver.getDeferredApply().getLastIndex());
             backoff.recordFollowerProgress(
-                    context.groupId(), progress.completedIndex(), endpoint.getLeaderCommitIndex(), nowNanos);
+                    context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
         } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
             reportsByFollowerId.forEach(this::compareWithFollower);
             endpoint.listFollowerIds().forEach(this::probeFollower);

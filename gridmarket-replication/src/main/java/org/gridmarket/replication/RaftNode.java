@@ -60,7 +60,7 @@ final class RaftNode<C> {
         this.stateMachine = stateMachine;
         this.node = new NodeImpl(
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
-        this.endpoint = new RaftEndpoint(context, node, gate);
+        this.endpoint = new RaftEndpoint(context, node, gate, stateMachine::getStandbyNodeId, this::hasDeferredEntries);
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
@@ -86,6 +86,7 @@ final class RaftNode<C> {
     void stop() throws InterruptedException {
         node.shutdown();
         node.join();
+        driver.getDeferredApply().joinWorker();
         endpoint.close();
         pendingAppends.close();
     }
@@ -115,13 +116,33 @@ final class RaftNode<C> {
             @Override
             public void run(Status status, long index, byte[] requestContext) {
                 if (status.isOk()) {
-                    barrier.complete(index);
+                    completeWhenApplied(barrier, index);
                 } else {
                     barrier.completeExceptionally(RaftStatuses.toException(status));
                 }
             }
         });
         return barrier;
+    }
+
+    /** The library counts a deferred entry as applied. */
+    private void completeWhenApplied(CompletableFuture<Long> barrier, long index) {
+        if (!hasDeferredEntries()) {
+            barrier.complete(index);
+            return;
+        }
+        context.workers().execute(() -> {
+            if (context.runOrFail(
+                    () -> driver.getDeferredApply().applyUpTo(index, () -> driver.getAppliedIndex() < index))) {
+                barrier.complete(index);
+            } else {
+                barrier.completeExceptionally(PendingAppends.createStoppedException());
+            }
+        });
+    }
+
+    private boolean hasDeferredEntries() {
+        return driver.getDeferredApply().isActive();
     }
 
     CompletableFuture<Void> transferLeadership(String nodeId) {
@@ -174,6 +195,7 @@ final class RaftNode<C> {
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
+                .setHasDeferredEntries(hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
@@ -215,6 +237,7 @@ final class RaftNode<C> {
                 storage.getLastPosition().index(),
                 driver.getAppliedIndex(),
                 storage.snapshots().getLatestPosition().index(),
+                hasDeferredEntries(),
                 describeWait(state, members, leaderId));
     }
 

@@ -2,6 +2,7 @@ package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,6 +17,10 @@ final class RaftStatuses {
             default -> ReplicationException.Reason.UNAVAILABLE;
         };
         return new ReplicationException(reason, Objects.requireNonNullElse(status.getErrorMsg(), status.toString()));
+    }
+
+    static Status createStoppedStatus() {
+        return new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
     }
 
     static Closure toClosure(CompletableFuture<Void> future) {

@@ -331,6 +331,7 @@ final class ReplicaRun<C> {
                 report.getLastLogIndex(),
                 0,
                 loaded == null ? 0 : loaded.snapshots().getLatestPosition().index(),
+                /* hasDeferredEntries= */ false,
                 closed ? "" : describeWait());
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the newest membership in this replica's log, sorted; during a change, the union of old and new
  * @param unresponsiveMembers on a leader, the followers that do not respond; while probing, the peers yet to report
  * @param appliedIndex the last applied entry, including those of elections, which the state machine does not see
+ * @param hasDeferredEntries whether the replica is a standby that has left committed entries in its log
  * @param waitingFor what keeps the replica from serving, for an operator; empty if nothing does
  */
 public record ReplicaStatus(
@@ -21,6 +22,7 @@ public record ReplicaStatus(
         long lastLogIndex,
         long appliedIndex,
         long snapshotIndex,
+        boolean hasDeferredEntries,
         String waitingFor) {
 
     /** The life cycle of a replica. */

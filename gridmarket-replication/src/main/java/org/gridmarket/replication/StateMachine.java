@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deterministic consumer of a {@link ReplicatedLog}.
  *
- * <p>Except for {@link #onAppendFailed} and {@link #onTermEnd}, calls never overlap and each happens-before the next, although the thread can
- * change at a {@link #restore}. An exception stops the replica, which restarts later with {@link #restore}.
+ * <p>Except where stated, calls never overlap and each happens-before the next, although the thread can
+ * change. An exception stops the replica, which restarts later with {@link #restore}.
  *
  * @param <C> the context that a proposer attaches to an entry
  */
@@ -36,6 +36,21 @@ public interface StateMachine<C> {
      */
     default boolean prefersBatchedApply() {
         return false;
+    }
+
+    /** Returns the one member that may {@linkplain #getMaxDeferredEntries defer entries}, or null. Called on any thread. */
+    default @Nullable String getStandbyNodeId() {
+        return null;
+    }
+
+    /**
+     * Returns how many entries this replica may now leave unapplied, while both its peers execute. Beyond that count it stores the
+     * other follower's snapshot, and a {@link #restore} precedes its next entry. Called on any thread.
+     *
+     * @param needsRestore whether such a snapshot is already stored
+     */
+    default long getMaxDeferredEntries(boolean needsRestore) {
+        return 0;
     }
 
     /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.SaveSnapshotClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -22,7 +23,10 @@ import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.SnapshotStorageAdapter;
+import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.LogRecord;
+import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.RetentionPolicy;
 import org.gridmarket.replication.storage.SnapshotBuilder;
 import org.gridmarket.replication.storage.StoredSnapshot;
@@ -30,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract. */
+/**
+ * Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract.
+ * While a standby has deferred entries, the worker of {@link DeferredApply} makes the calls instead.
+ */
 final class StateMachineDriver<C> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final long BATCHED_APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -47,9 +54,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private final BusyTimer applyTimer = new BusyTimer();
+    private final DeferredApply deferred;
+    /** Excludes the worker of {@link #deferred} while the library loads a snapshot. */
+    private final Object stateLock = new Object();
+
     private volatile boolean leading;
     private volatile long leaderTerm;
-    private volatile long appliedIndex;
+    private volatile LogPosition applied = LogPosition.EMPTY;
 
     /** It counts election and membership entries too, but advances only once per batch of entries. */
     private final AtomicLong libraryAppliedIndex = new AtomicLong();
@@ -68,6 +79,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         this.pendingAppends = pendingAppends;
         this.snapshotTrigger = new SnapshotTrigger(options);
         this.archiveRetention = options.archiveRetention();
+        PeerProber prober = new PeerProber(context.transport(), context.groupId());
+        this.deferred = new DeferredApply(
+                context, node, stateMachine, this, new ExecutingPeers(prober, endpoint::listFollowerIds));
     }
 
     boolean isLeading() {
@@ -76,7 +90,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     /** Takes no lock, and may omit the election and membership entries since the last {@link #readAppliedIndex}. */
     long getAppliedIndex() {
-        return Math.max(libraryAppliedIndex.get(), appliedIndex);
+        // Read first, so that it includes no entry that is deferred after the check.
+        long libraryIndex = libraryAppliedIndex.get();
+        return deferred.isActive() ? applied.index() : Math.max(libraryIndex, applied.index());
+    }
+
+    DeferredApply getDeferredApply() {
+        return deferred;
     }
 
     /** Can block on the library's lock. */
@@ -102,13 +122,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         long startNanos = System.nanoTime();
         while (entries.hasNext()) {
             if (!context.runOrFail(() -> applyEntry(entries))) {
-                entries.setErrorAndRollback(1, createStoppedStatus());
+                entries.setErrorAndRollback(1, RaftStatuses.createStoppedStatus());
                 return;
             }
             entries.next();
         }
-        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) {
-            requestSnapshot();
+        if (!deferred.isActive()) {
+            requestSnapshotIfDue();
         }
         if (stateMachine.prefersBatchedApply()) {
             endpoint.sleepWhileFollower(startNanos + BATCHED_APPLY_INTERVAL_NANOS - System.nanoTime());
@@ -118,6 +138,12 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     /** Returns whether a peer would take longer to apply the entries after {@code index} than to load a snapshot. */
     boolean isReplaySlow(long index) {
         return replayCost.estimateNanos(index) > snapshotTrigger.estimateTransferNanos();
+    }
+
+    private void requestSnapshotIfDue() {
+        if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) {
+            requestSnapshot();
+        }
     }
 
     /** Starts a snapshot, unless one is in progress. */
@@ -140,22 +166,98 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     private void applyEntry(Iterator entry) throws IOException {
         context.requireRunning();
-        ByteBuffer data = entry.getData().slice();
+        LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
+        if (!deferred.tryDefer(position)) {
+            applyData(position, entry.getData().slice(), pendingAppends.removeContext(entry.done()));
+        } else if (entry.done() != null) {
+            entry.done().run(new Status(RaftError.EPERM, "the replica no longer leads"));
+        }
+    }
+
+    /** Loads a newer snapshot, or else applies the next record. Returns false if the storage has neither up to {@code maxIndex}. */
+    boolean advanceFromStorage(long maxIndex) throws IOException {
+        synchronized (stateLock) {
+            if (restoreNewerSnapshot(maxIndex)) {
+                return true;
+            }
+            LogRecord record =
+                    applied.index() < maxIndex ? context.storage().log().readRecord(applied.index() + 1) : null;
+            if (record == null) {
+                return false;
+            }
+            if (record.isMembership()) {
+                applied = record.position();
+            } else {
+                applyData(record.position(), record.payload(), null);
+                requestSnapshotIfDue();
+            }
+            return true;
+        }
+    }
+
+    private boolean restoreNewerSnapshot(long maxIndex) throws IOException {
+        StoredSnapshot snapshot = context.storage().snapshots().pinLatest();
+        if (snapshot == null) {
+            return false;
+        }
+        try {
+            long index = snapshot.getPosition().index();
+            if (index <= applied.index() || index > maxIndex) {
+                return false;
+            }
+            LOG.info("Group {} resumes execution from snapshot {}", context.groupId(), index);
+            if (node.isLeader(false)) {
+                restoreSnapshot(snapshot);
+                return true;
+            }
+            return snapshotRunner.runTask(() -> {
+                restoreSnapshot(snapshot);
+                return true;
+            });
+        } finally {
+            context.storage().snapshots().unpinSnapshot(snapshot);
+        }
+    }
+
+    private void applyData(LogPosition position, ByteBuffer data, @Nullable C appendContext) throws IOException {
         int sizeBytes = data.remaining();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         applyTimer.start();
-        stateMachine.apply(entry.getIndex(), entry.getTerm(), data, pendingAppends.removeContext(entry.done()));
+        stateMachine.apply(position.index(), position.term(), data, appendContext);
         applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
-        replayCost.recordEntry(entry.getIndex(), cpuNanos);
-        appliedIndex = entry.getIndex();
+        replayCost.recordEntry(position.index(), cpuNanos);
+        applied = position;
     }
 
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-        if (!context.runOrFail(() -> startSnapshot(writer.getCurrentMeta(), done))) {
-            done.run(createStoppedStatus());
+        runOrFailSave(done, () -> {
+            if (!deferred.tryAcceptSave((SaveSnapshotClosure) done)) {
+                startSnapshot(writer.getCurrentMeta(), done);
+            }
+        });
+    }
+
+    /** Performs {@code save} at the last applied entry, instead of the last one that the library has delivered. */
+    void saveAppliedState(SaveSnapshotClosure save) {
+        runOrFailSave(save, () -> {
+            ReplicaStorage storage = context.storage();
+            if (applied.index() <= storage.snapshots().getLatestPosition().index()) {
+                save.run(new Status(RaftError.EBUSY, "the replica has applied no entry after its latest snapshot"));
+                return;
+            }
+            waitUntilDurable(applied);
+            SnapshotMeta meta = RaftConversions.toSnapshotMeta(applied, storage.getMembershipAt(applied.index()));
+            save.start(meta);
+            startSnapshot(meta, save);
+        });
+    }
+
+    private void runOrFailSave(Closure save, ReplicaContext.CriticalAction action) {
+        if (!context.runOrFail(action)) {
+            save.run(RaftStatuses.createStoppedStatus());
         }
     }
 
@@ -179,7 +281,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                 builder.commitSnapshot();
                 return position;
             }));
-            done.run(saved ? Status.OK() : createStoppedStatus());
+            done.run(saved ? Status.OK() : RaftStatuses.createStoppedStatus());
         });
     }
 
@@ -195,27 +297,32 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
+        synchronized (stateLock) {
+            return context.runOrFail(() -> restoreSnapshot(SnapshotStorageAdapter.getSnapshot(reader)));
+        }
+    }
+
+    private void restoreSnapshot(StoredSnapshot snapshot) throws IOException {
         snapshotTrigger.resetThresholds();
-        StoredSnapshot snapshot = SnapshotStorageAdapter.getSnapshot(reader);
-        return context.runOrFail(() -> {
-            long startNanos = BackgroundRunner.getThreadCpuNanos();
-            stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
-            long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
-            snapshotTrigger.recordSnapshot(cpuNanos);
-            appliedIndex = snapshot.getPosition().index();
-            replayCost.recordSnapshot(appliedIndex, cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
-        });
+        long startNanos = BackgroundRunner.getThreadCpuNanos();
+        stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
+        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
+        snapshotTrigger.recordSnapshot(cpuNanos);
+        applied = snapshot.getPosition();
+        replayCost.recordSnapshot(applied.index(), cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
     }
 
     @Override
     public void onLeaderStart(long term) {
         stopLeading();
+        context.runOrFail(() -> deferred.applyUpTo(
+                deferred.getLastIndex(), () -> term >= context.storage().getTerm()));
         // A slow apply thread can reach this event long after the term has ended.
         if (!context.termination().isDone() && term >= context.storage().getTerm()) {
             context.runOrFail(() -> stateMachine.onLeaderStart(term));
             leaderTerm = term;
             leading = true;
-            LOG.info("Leading group {} in term {}, after applying index {}", context.groupId(), term, appliedIndex);
+            LOG.info("Leading group {} in term {}, after applying index {}", context.groupId(), term, applied.index());
         }
     }
 
@@ -240,10 +347,6 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public void onError(RaftException error) {
         context.termination().complete(new IOException("Raft error: " + error.getStatus(), error));
-    }
-
-    private static Status createStoppedStatus() {
-        return new Status(RaftError.ESTATEMACHINE, "the replica has stopped");
     }
 
     private record BuilderSink(SnapshotBuilder builder) implements SnapshotSink {

@@ -26,6 +26,8 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     final AtomicInteger applyCount = new AtomicInteger();
     volatile long applyCostNanos;
     volatile boolean batchesApply;
+    volatile long maxDeferredEntries;
+    final AtomicInteger restoreCount = new AtomicInteger();
     final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
@@ -47,6 +49,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
 
     @Override
     public synchronized void restore(SnapshotSource snapshot) throws IOException {
+        restoreCount.incrementAndGet();
         values.clear();
         if (snapshot == null) {
             FileUtils.cleanDirectory(Files.createDirectories(historyDirectory).toFile());
@@ -82,6 +85,11 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public boolean prefersBatchedApply() {
         return batchesApply;
+    }
+
+    @Override
+    public long getMaxDeferredEntries(boolean needsRestore) {
+        return maxDeferredEntries;
     }
 
     @Override

@@ -1,22 +1,27 @@
 package org.gridmarket.shard;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
 
-/** The share of its cores that the process has used in about the last second. One thread samples, and any may read. */
+/** The share of a node's cores that some work has used in about the last second. One thread samples, and any may read. */
 final class CpuMeter {
     static final long SAMPLE_INTERVAL_MILLIS = 500;
 
-    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final int coreCount = Runtime.getRuntime().availableProcessors();
-    private long sampleNanos = System.nanoTime();
-    private long sampledCpuNanos = system.getProcessCpuTime();
+    private final LongSupplier totalCpuNanos;
+    private final int coreCount;
+    private long sampleNanos;
+    private long sampledCpuNanos;
     private volatile double utilization;
 
+    CpuMeter(LongSupplier totalCpuNanos, int coreCount, long nowNanos) {
+        this.totalCpuNanos = totalCpuNanos;
+        this.coreCount = coreCount;
+        this.sampleNanos = nowNanos;
+        this.sampledCpuNanos = totalCpuNanos.getAsLong();
+    }
+
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    void takeSample() {
-        long nowNanos = System.nanoTime();
-        long cpuNanos = system.getProcessCpuTime();
+    void takeSample(long nowNanos) {
+        long cpuNanos = totalCpuNanos.getAsLong();
         utilization = (utilization + (double) (cpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos) / coreCount) / 2;
         sampleNanos = nowNanos;
         sampledCpuNanos = cpuNanos;

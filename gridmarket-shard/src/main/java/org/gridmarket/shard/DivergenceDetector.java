@@ -14,6 +14,8 @@ final class DivergenceDetector {
 
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
     private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
+    private int unverifiedMarketCount;
+    private volatile boolean peersDisagree;
 
     /**
      * A checkpoint at which a peer has another hash.
@@ -27,6 +29,9 @@ final class DivergenceDetector {
             ownHashes.remove();
         }
         ownHashes.add(hash);
+        if (unverifiedMarketCount > 0 && !peersDisagree) {
+            unverifiedMarketCount--;
+        }
     }
 
     /** Forgets the hashes of a state that has been replaced. */
@@ -34,18 +39,39 @@ final class DivergenceDetector {
         ownHashes.clear();
     }
 
-    synchronized StateHashReport createReport() {
-        return StateHashReport.newBuilder().addAllHashes(ownHashes).build();
+    /** Records that the state may be a follower's. A fault in it can stay hidden until each market has been hashed. */
+    synchronized void recordCopiedState(int marketCount) {
+        unverifiedMarketCount = marketCount + RETAINED_HASH_COUNT;
     }
 
-    /** Records a peer's report, and compares the latest reports of the {@code memberIds}. */
-    synchronized @Nullable Divergence compare(String peerId, StateHashReport report, List<String> memberIds) {
+    synchronized StateHashReport createReport() {
+        return StateHashReport.newBuilder()
+                .addAllHashes(ownHashes)
+                .setUnverifiedCopy(unverifiedMarketCount > 0)
+                .build();
+    }
+
+    /** Returns whether two peers have reported different hashes for one entry, so that they need this replica's. */
+    boolean doPeersDisagree() {
+        return peersDisagree;
+    }
+
+    /**
+     * Records a peer's report, and compares the latest reports of the {@code memberIds}.
+     *
+     * @param isLeader whether to ignore unverified copies, which could repeat a follower's fault and outvote the only correct state
+     */
+    synchronized @Nullable Divergence compare(
+            String peerId, StateHashReport report, List<String> memberIds, boolean isLeader) {
         reportsByNodeId.put(peerId, report);
         reportsByNodeId.keySet().retainAll(memberIds);
         Map<StateHash, Integer> voteCounts = new HashMap<>();
         for (StateHashReport peerReport : reportsByNodeId.values()) {
-            peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, 1, Integer::sum));
+            int weight = isLeader && peerReport.getUnverifiedCopy() ? 0 : 1;
+            peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, weight, Integer::sum));
         }
+        peersDisagree =
+                voteCounts.keySet().stream().map(StateHash::getIndex).distinct().count() < voteCounts.size();
         return voteCounts.entrySet().stream()
                 .filter(votes -> contradictsOwnHash(votes.getKey()))
                 .max(Map.Entry.comparingByValue())

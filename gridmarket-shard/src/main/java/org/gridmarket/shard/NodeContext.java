@@ -8,6 +8,7 @@ import org.gridmarket.shard.clock.TimeSource;
 
 /** What the replicas of a node share. {@code scheduler} has one thread, and {@code replicas} is a live view. */
 record NodeContext(
+        String nodeId,
         ShardRouting routing,
         Collection<ShardReplica> replicas,
         MessageRouter router,
@@ -15,6 +16,7 @@ record NodeContext(
         ClockExchange clockExchange,
         TimeSource time,
         CpuMeter cpu,
+        StandbyPolicy standbyPolicy,
         ScheduledExecutorService scheduler,
         ShardObserver observer,
         int rulesVersion) {}

@@ -3,7 +3,9 @@ package org.gridmarket.shard;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -70,21 +72,25 @@ public final class ShardHost implements AutoCloseable {
         ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
                 1, new DefaultThreadFactory("sequencer", true), new ThreadPoolExecutor.DiscardPolicy());
         MessageRouter router = new MessageRouter(routing, this::send, time);
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int coreCount = Runtime.getRuntime().availableProcessors();
         this.node = new NodeContext(
+                transport.getNodeId(),
                 routing,
                 replicasByShardId.values(),
                 router,
                 clock,
                 clockExchange,
                 time,
-                new CpuMeter(),
+                new CpuMeter(system::getProcessCpuTime, coreCount, System.nanoTime()),
+                new StandbyPolicy(StandbyPolicy.MAX_CPU_PERCENT, coreCount, System.nanoTime()),
                 scheduler,
                 observer,
                 rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
-        schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, node.cpu()::takeSample);
+        schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, this::sampleCpu);
         schedulePeriodically(DISK_POLL_MILLIS, this::updateDiskStates);
         schedulePeriodically(
                 compressionScheduler,
@@ -167,6 +173,12 @@ public final class ShardHost implements AutoCloseable {
 
     public DiskSpace getDiskSpace() {
         return disks.getSpace();
+    }
+
+    private void sampleCpu() {
+        long nowNanos = System.nanoTime();
+        node.cpu().takeSample(nowNanos);
+        node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
     }
 
     private void updateDiskStates() {

@@ -159,7 +159,7 @@ public final class ShardReplica {
 
     void compareHashes(String peerId, StateHashReport report) {
         DivergenceDetector.Divergence divergence =
-                divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId));
+                divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
         if (divergence == null) {
             return;
         }
@@ -185,8 +185,21 @@ public final class ShardReplica {
             return false;
         }
         ReplicaStatus status = getLog().getStatus();
+        // A standby has as long again to copy a snapshot, or to start catching up.
+        long deferrableEntries = status.hasDeferredEntries() ? 2 * StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
         return status.state() != ReplicaStatus.State.FOLLOWER
-                || status.lastLogIndex() - status.appliedIndex() > MAX_BACKGROUND_LAG_ENTRIES;
+                || status.lastLogIndex() - Math.max(status.appliedIndex(), status.snapshotIndex())
+                        > MAX_BACKGROUND_LAG_ENTRIES + deferrableEntries;
+    }
+
+    /** A cell rotates its shards' assignments, so each of its nodes comes last in one. */
+    private @Nullable String findStandbyNodeId() {
+        List<String> nodeIds = node.routing().getReplicaNodeIds(shardId);
+        return nodeIds.size() == 3 ? nodeIds.get(2) : null;
+    }
+
+    private boolean isStandby() {
+        return node.nodeId().equals(findStandbyNodeId());
     }
 
     private void closeState() throws IOException {
@@ -208,7 +221,10 @@ public final class ShardReplica {
 
         @Override
         public void restore(@Nullable SnapshotSource snapshot) throws IOException {
+            long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
             closeState();
+            // The heap has no room for both states.
+            state = null;
             divergenceDetector.reset();
             Path skippedInputsFile = directory.getSkippedInputsFile();
             if (diverged) {
@@ -233,11 +249,17 @@ public final class ShardReplica {
             }
             node.clock().observeStamp(applier.getView().queries().getMarketMillis());
             state = new ShardState(applier, new History(historyDirectory, historySegmentBytes));
+            if (snapshot != null && isStandby()) {
+                divergenceDetector.recordCopiedState(
+                        applier.getView().queries().listMarketIds().size());
+            }
+            node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
         }
 
         @Override
         public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
             long startNanos = System.nanoTime();
+            long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
             LogEntry entry =
                     proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
@@ -264,6 +286,7 @@ public final class ShardReplica {
                 currentLeader.publish(index, entry, outcome);
             }
             recordLoad(index, outcome, System.nanoTime() - startNanos);
+            node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
         }
 
         /**
@@ -311,6 +334,20 @@ public final class ShardReplica {
         @Override
         public boolean prefersBatchedApply() {
             return node.cpu().getUtilization() > BATCHED_APPLY_CPU_UTILIZATION;
+        }
+
+        @Override
+        public @Nullable String getStandbyNodeId() {
+            return findStandbyNodeId();
+        }
+
+        @Override
+        public long getMaxDeferredEntries(boolean needsRestore) {
+            boolean mayDefer = node.standbyPolicy().shouldDefer(needsRestore)
+                    && isStandby()
+                    && !paused
+                    && !divergenceDetector.doPeersDisagree();
+            return mayDefer ? StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
         }
 
         @Override

@@ -31,9 +31,37 @@ class DivergenceDetectorTest {
         assertThat(receiveHash("c", 200)).isEqualTo(new Divergence(7, true));
     }
 
+    @Test
+    void anUnverifiedCopyOutvotesAFollowerButNotALeader() {
+        DivergenceDetector copy = new DivergenceDetector();
+        copy.recordCopiedState(3);
+        copy.recordOwnHash(createHash(200));
+        List<String> memberIds = List.of("a", "b", "c");
+        receiveHash("b", 200);
+
+        assertThat(detector.compare("c", copy.createReport(), memberIds, false)).isEqualTo(new Divergence(7, true));
+        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, false));
+
+        for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
+            copy.recordOwnHash(createHash(200));
+        }
+        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
+    }
+
+    @Test
+    void reportsPeersThatDisagreeWithoutAHashOfItsOwn() {
+        detector.reset();
+        receiveHash("b", 200);
+        receiveHash("c", 300);
+        assertThat(detector.doPeersDisagree()).isTrue();
+
+        receiveHash("c", 200);
+        assertThat(detector.doPeersDisagree()).isFalse();
+    }
+
     private Divergence receiveHash(String peerId, long hash) {
         return detector.compare(
-                peerId, StateHashReport.newBuilder().addHashes(createHash(hash)).build(), List.of("a", "b", "c"));
+                peerId, StateHashReport.newBuilder().addHashes(createHash(hash)).build(), List.of("a", "b", "c"), true);
     }
 
     private static StateHash createHash(long hash) {

@@ -2,6 +2,7 @@ package org.gridmarket.cli.cluster;
 
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ClusterStatus;
@@ -49,8 +50,20 @@ final class StatusTable {
                     shard.getMarketCount(),
                     shard.getLeaderNodeId().isEmpty() ? "-" : shard.getLeaderNodeId(),
                     String.join(",", assignment.getReplicaNodeIdsList()),
-                    shard.getProblemsCount() == 0 ? "ok" : String.join("; ", shard.getProblemsList()));
+                    (shard.getProblemsCount() == 0 ? "ok" : String.join("; ", shard.getProblemsList()))
+                            + describeStandby(status, assignment.getId()));
         }
+    }
+
+    private static String describeStandby(ClusterStatus status, int shardId) {
+        return status.getNodesList().stream()
+                .flatMap(node -> node.getReplicasList().stream()
+                        .filter(replica -> replica.getShardId() == shardId && replica.getHasDeferredEntries())
+                        .map(replica -> "; standby " + node.getMember().getId() + " has deferred "
+                                + (replica.getLastLogIndex()
+                                        - Math.max(replica.getAppliedIndex(), replica.getSnapshotIndex()))
+                                + " entries"))
+                .collect(Collectors.joining());
     }
 
     private static String formatFreeSpace(NodeStatus node) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * entry. The others get them with their next heartbeat, which saves them a packet and an fsync for each entry. An entry
  * that does not commit in time is hedged: every deferred request is sent.
  *
+ * <p>A standby is never the primary, or its longer log would win the next election.
+ *
  * <p>To Raft this is only a network delay, because each peer's requests keep their order. Thread-safe.
  */
 final class AppendDeferral {
@@ -26,6 +28,7 @@ final class AppendDeferral {
     private final LongSupplier durableIndex;
     private final Map<String, Backlog> backlogsByPeerId = new HashMap<>();
     private List<String> followerIds = List.of();
+    private @Nullable String standbyId;
     private @Nullable String primaryId;
     private @Nullable Future<?> hedgeTimer;
     /** The index whose commit cancels {@link #hedgeTimer}. */
@@ -81,11 +84,15 @@ final class AppendDeferral {
         this.followerIds = followerIds.size() == 2 ? followerIds : List.of();
     }
 
+    synchronized void setStandbyId(@Nullable String standbyId) {
+        this.standbyId = standbyId;
+    }
+
     /** Records that {@code peerId} has stored the entries up to {@code lastIndex}. */
     synchronized void recordAcknowledgment(String peerId, long lastIndex) {
         if (lastIndex > acknowledgedIndex && followerIds.contains(peerId)) {
             acknowledgedIndex = lastIndex;
-            primaryId = peerId;
+            primaryId = peerId.equals(standbyId) ? null : peerId;
             advanceHedgeTimer();
         }
     }

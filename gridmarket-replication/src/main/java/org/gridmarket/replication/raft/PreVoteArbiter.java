@@ -12,18 +12,37 @@ import java.util.Map;
  */
 final class PreVoteArbiter {
     private static final int WINDOWS_PER_ELECTION_TIMEOUT = 4;
+    private static final int STANDBY_WAIT_WINDOWS = 2;
 
     private final String nodeId;
     private final long windowNanos;
     private final Map<String, Long> arbitratedTermsByRivalId = new HashMap<>();
     private long campaignEndNanos;
     private long deferralEndNanos;
+    private long standbyAttemptNanos;
+    private long standbyStartNanos;
 
     PreVoteArbiter(String nodeId, Duration electionTimeout, long nowNanos) {
         this.nodeId = nodeId;
         this.windowNanos = electionTimeout.toNanos() / WINDOWS_PER_ELECTION_TIMEOUT;
         this.campaignEndNanos = nowNanos;
         this.deferralEndNanos = nowNanos;
+        this.standbyAttemptNanos = nowNanos - electionTimeout.toNanos();
+    }
+
+    /** Returns whether a standby with deferred entries has waited long enough for the other follower to campaign first. */
+    synchronized boolean hasStandbyWaited(long nowNanos) {
+        if (nowNanos - standbyAttemptNanos >= WINDOWS_PER_ELECTION_TIMEOUT * windowNanos) {
+            standbyStartNanos = nowNanos + STANDBY_WAIT_WINDOWS * windowNanos;
+        }
+        standbyAttemptNanos = nowNanos;
+        return nowNanos - standbyStartNanos >= 0;
+    }
+
+    /** Ends a standby's wait, because the other follower's log is too short to win. */
+    synchronized void recordRivalBehind(long nowNanos) {
+        standbyAttemptNanos = nowNanos;
+        standbyStartNanos = nowNanos;
     }
 
     /** Returns whether this replica may request a pre-vote, which it may not just after it has given way to a rival. */

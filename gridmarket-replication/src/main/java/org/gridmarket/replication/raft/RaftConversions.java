@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.gridmarket.replication.proto.GroupMembership;
-import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 
@@ -76,12 +75,11 @@ public final class RaftConversions {
                 .build();
     }
 
-    static SnapshotMeta toSnapshotMeta(SnapshotManifest manifest) {
-        SnapshotMeta.Builder meta = SnapshotMeta.newBuilder()
-                .setLastIncludedIndex(manifest.getIndex())
-                .setLastIncludedTerm(manifest.getTerm());
-        toPeerIds(manifest.getMembership().getMembersList()).forEach(peer -> meta.addPeers(peer.toString()));
-        toPeerIds(manifest.getMembership().getOldMembersList()).forEach(peer -> meta.addOldPeers(peer.toString()));
+    public static SnapshotMeta toSnapshotMeta(LogPosition position, GroupMembership membership) {
+        SnapshotMeta.Builder meta =
+                SnapshotMeta.newBuilder().setLastIncludedIndex(position.index()).setLastIncludedTerm(position.term());
+        toPeerIds(membership.getMembersList()).forEach(peer -> meta.addPeers(peer.toString()));
+        toPeerIds(membership.getOldMembersList()).forEach(peer -> meta.addOldPeers(peer.toString()));
         return meta.build();
     }
 }

@@ -29,6 +29,8 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
@@ -50,6 +52,8 @@ public final class RaftEndpoint {
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RejoinGate gate;
+    private final Supplier<@Nullable String> standbyId;
+    private final BooleanSupplier hasDeferredEntries;
     private final PreVoteArbiter arbiter;
     private final Map<String, PeerLink> linksByPeerId = new ConcurrentHashMap<>();
     /** The index after which each follower needs entries, or 0 if it needs a snapshot. */
@@ -67,10 +71,17 @@ public final class RaftEndpoint {
     private volatile long leaderCommitIndex;
     private volatile CompletableFuture<?> snapshotInstall = CompletableFuture.completedFuture(null);
 
-    public RaftEndpoint(ReplicaContext context, NodeImpl node, RejoinGate gate) {
+    public RaftEndpoint(
+            ReplicaContext context,
+            NodeImpl node,
+            RejoinGate gate,
+            Supplier<@Nullable String> standbyId,
+            BooleanSupplier hasDeferredEntries) {
         this.context = context;
         this.node = node;
         this.gate = gate;
+        this.standbyId = standbyId;
+        this.hasDeferredEntries = hasDeferredEntries;
         this.arbiter =
                 new PreVoteArbiter(context.transport().getNodeId(), context.electionTimeout(), System.nanoTime());
         this.executor = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-" + context.groupId(), true));
@@ -135,6 +146,7 @@ public final class RaftEndpoint {
         } else if (append.getEntriesCount() == 0) {
             logIndexesByFollowerId.put(peerId, append.getPrevLogIndex());
             deferral.setFollowerIds(listFollowerIds());
+            deferral.setStandbyId(standbyId.get());
             deferral.sendNow(peerId, transmission);
         } else {
             deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), transmission);
@@ -215,7 +227,12 @@ public final class RaftEndpoint {
     }
 
     private boolean mayCampaign(RequestVoteRequest vote) {
-        return gate.isOpen() && (!vote.getPreVote() || arbiter.tryCampaign(System.nanoTime()));
+        return gate.isOpen() && (!vote.getPreVote() || mayRequestPreVote(System.nanoTime()));
+    }
+
+    private boolean mayRequestPreVote(long nowNanos) {
+        return (!hasDeferredEntries.getAsBoolean() || arbiter.hasStandbyWaited(nowNanos))
+                && arbiter.tryCampaign(nowNanos);
     }
 
     public CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
@@ -283,6 +300,9 @@ public final class RaftEndpoint {
             throw new IOException("the replica is the leader");
         }
         int logOrder = candidatePosition.compareTo(context.storage().getLastPosition());
+        if (logOrder < 0) {
+            arbiter.recordRivalBehind(System.nanoTime());
+        }
         boolean couldWin = (!hasLeader || leaderMonitor.isLeaderSuspected()) && logOrder >= 0;
         if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), logOrder > 0, System.nanoTime())) {
             throw new IOException("the replica is campaigning itself, and has the lower node id");

@@ -80,7 +80,8 @@ public record SnapshotStorageAdapter(ReplicaContext context) implements Snapshot
 
         @Override
         public SnapshotMeta load() {
-            return RaftConversions.toSnapshotMeta(snapshot.manifest());
+            return RaftConversions.toSnapshotMeta(
+                    snapshot.getPosition(), snapshot.manifest().getMembership());
         }
 
         @Override

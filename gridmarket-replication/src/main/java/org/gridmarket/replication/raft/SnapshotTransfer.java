@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
@@ -31,7 +30,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private final String sourceId;
     private final SnapshotReadRequest manifestRequest;
     private final CompletableFuture<ByteString> cancellation = new CompletableFuture<>();
-    private final CountDownLatch finished = new CountDownLatch(1);
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private volatile @Nullable SnapshotReader reader;
 
     public SnapshotTransfer(ReplicaContext context, String uri) {
@@ -81,7 +80,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     public void start() {
         context.workers().execute(() -> {
             context.runOrFail(this::downloadSnapshot);
-            finished.countDown();
+            finished.complete(true);
         });
     }
 
@@ -124,13 +123,15 @@ public final class SnapshotTransfer extends SnapshotCopier {
     }
 
     @Override
-    public void join() throws InterruptedException {
-        finished.await();
+    public void join() {
+        finished.join();
     }
 
     /** Returns whether the download has ended, with or without success. */
-    public boolean awaitEnd(long timeoutMillis) throws InterruptedException {
-        return finished.await(timeoutMillis, TimeUnit.MILLISECONDS);
+    public boolean awaitEnd(Duration timeout) {
+        return finished.copy()
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     @Override

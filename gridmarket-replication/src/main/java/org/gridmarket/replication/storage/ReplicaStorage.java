@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 
@@ -105,9 +104,13 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
 
     /** Returns the membership at the last durable entry, which has no members if the storage is empty. */
     public GroupMembership getMembership() {
-        List<LogRecord> records = log.getMembershipRecords();
+        return getMembershipAt(Long.MAX_VALUE);
+    }
+
+    /** Returns the membership after the entry at {@code index}, which must not precede the latest snapshot. */
+    public GroupMembership getMembershipAt(long index) {
+        LogRecord newest = log.findMembershipRecord(index);
         StoredSnapshot snapshot = snapshots.getLatest();
-        LogRecord newest = records.isEmpty() ? null : records.get(records.size() - 1);
         if (newest != null && (snapshot == null || newest.position().isAtLeast(snapshot.getPosition()))) {
             return newest.parseMembership();
         }

@@ -92,6 +92,13 @@ public final class SegmentedLog implements Closeable {
         return List.copyOf(membershipRecords.values());
     }
 
+    /** Returns the last membership record up to {@code index}. Takes no lock. */
+    @Nullable
+    LogRecord findMembershipRecord(long index) {
+        Map.Entry<Long, LogRecord> entry = membershipRecords.floorEntry(index);
+        return entry == null ? null : entry.getValue();
+    }
+
     /** Returns null if {@code index} is outside the log. */
     public synchronized @Nullable LogRecord readRecord(long index) throws IOException {
         Map.Entry<Long, Segment> segment = segments.floorEntry(index);

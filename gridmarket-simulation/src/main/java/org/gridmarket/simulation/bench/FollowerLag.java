@@ -18,12 +18,13 @@ final class FollowerLag {
 
     private FollowerLag() {}
 
-    /** Returns the largest lag of any reachable replica. */
+    /** Returns the largest lag of any reachable replica. A standby's counts from the snapshot that it has copied. */
     static CompletableFuture<Long> requestMaxEntryCount(GridClient client) {
         return requestStatus(client)
                 .thenApply(status -> status.getNodesList().stream()
                         .flatMap(node -> node.getReplicasList().stream())
-                        .mapToLong(replica -> replica.getLastLogIndex() - replica.getAppliedIndex())
+                        .mapToLong(replica -> replica.getLastLogIndex()
+                                - Math.max(replica.getAppliedIndex(), replica.getSnapshotIndex()))
                         .max()
                         .orElse(0));
     }

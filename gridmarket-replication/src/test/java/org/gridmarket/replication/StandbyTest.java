@@ -1,0 +1,167 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node a leads, b executes, and c defers its entries. */
+class StandbyTest extends ClusterFixture {
+    /** Spans a whole bucket of {@link ReplayCost}, or the source would estimate no cost and offer no snapshot. */
+    private static final int MAX_DEFERRED_ENTRIES = 32;
+
+    private ListStateMachine standby;
+
+    @BeforeEach
+    void startDeferring() throws IOException {
+        cluster.options = ReplicationOptions.DEFAULTS
+                .withElectionTimeout(Duration.ofSeconds(2))
+                .withSnapshotThresholds(2000, 1000)
+                .withMaxCatchUpReplay(Duration.ofMillis(1));
+        startMembers();
+        cluster.moveLeadership("a");
+        standby = cluster.getNode("c").stateMachine();
+        standby.maxDeferredEntries = Integer.MAX_VALUE;
+        commitUntil(() -> cluster.getStatus("c").hasDeferredEntries());
+    }
+
+    @Test
+    void compactsItsLogWithoutExecutingAndAloneRecoversEveryValue() throws IOException {
+        int applyCount = standby.applyCount.get();
+        int restoreCount = standby.restoreCount.get();
+        var firstSegment =
+                TestFiles.findFiles(cluster.getDirectory("c"), ".log").get(0);
+
+        copySnapshots(3);
+
+        assertThat(standby.applyCount).hasValue(applyCount);
+        assertThat(standby.restoreCount).hasValue(restoreCount);
+        cluster.waitFor(() -> !firstSegment.toFile().exists());
+        cluster.waitFor(() ->
+                cluster.getStatus("c").lastLogIndex() >= cluster.getStatus("a").appliedIndex());
+        cluster.stopNodes("c", "a", "b");
+        cluster.assertReplayLosesNoValue("c", "b");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        cluster.assertReplayLosesNoValue("c");
+        cluster.startNodes("c");
+        cluster.assertNoValueLost("c");
+    }
+
+    @Test
+    void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
+        copySnapshots(2);
+
+        standby.maxDeferredEntries = 0;
+
+        waitForExecution();
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("c");
+        cluster.waitFor(
+                () -> TestCluster.isSuccessful(cluster.getNode("c").log().takeSnapshot()));
+        cluster.stopNodes("c");
+        cluster.startNodes("c");
+        cluster.assertNoValueLost("c");
+    }
+
+    @Test
+    void executesWhenTheOtherFollowerStops() {
+        copySnapshots(1);
+        cluster.stopNodes("b");
+        cluster.commitValues(3);
+        waitForExecution();
+    }
+
+    @Test
+    void executesWhenTheSourceIsCutOffDuringACopy() throws IOException {
+        ListStateMachine source = cluster.getNode("b").stateMachine();
+        source.snapshotPermission = new CompletableFuture<>();
+        limitDeferredEntries();
+        commitUntil(() -> source.captureCount.get() > 0);
+
+        cluster.isolateNode("b");
+
+        waitForExecution();
+    }
+
+    @Test
+    void passesAReadBarrierOnlyAfterApplying() {
+        cluster.commitValues(5);
+        cluster.getNode("c").log().requestReadBarrier().join();
+        assertThat(standby.copyValues()).containsAll(cluster.acknowledgedValues);
+    }
+
+    @Test
+    void savesTheAppliedStateUnderItsOwnIndex() throws IOException {
+        cluster.commitValues(5);
+        long appliedIndex = cluster.getStatus("c").appliedIndex();
+
+        cluster.getNode("c").log().takeSnapshot().join();
+
+        assertThat(cluster.getStatus("c").snapshotIndex()).isEqualTo(appliedIndex);
+        cluster.stopNodes("a", "b", "c");
+        cluster.startNodes("a", "b", "c");
+        cluster.assertNoValueLost("c");
+    }
+
+    @Test
+    void leavesTheLeadershipToTheExecutingFollower() {
+        cluster.commitValues(5);
+        cluster.assertNoValueLost("b");
+        standby.applyPermission = new CompletableFuture<>();
+
+        cluster.stopNodes("a");
+
+        assertThat(cluster.commitValues(1)).isEqualTo("b");
+    }
+
+    @Test
+    void handsOverTheLeadershipThatItsLongerLogWon() throws IOException {
+        standby.applyPermission = new CompletableFuture<>();
+        cluster.commitValues(100);
+        cluster.assertNoValueLost("b");
+        cluster.isolateNode("b");
+        cluster.commitValues(2);
+        cluster.stopNodes("a");
+
+        cluster.reconnectNode("b");
+
+        assertThat(cluster.commitValues(1)).isEqualTo("b");
+        standby.applyPermission.complete(null);
+        cluster.assertNoValueLost("b", "c");
+    }
+
+    private void limitDeferredEntries() {
+        cluster.getNode("b").stateMachine().applyCostNanos =
+                Duration.ofMillis(20).toNanos();
+        cluster.commitValues(MAX_DEFERRED_ENTRIES);
+        cluster.assertNoValueLost("b");
+        standby.maxDeferredEntries = MAX_DEFERRED_ENTRIES;
+    }
+
+    private void copySnapshots(int count) {
+        limitDeferredEntries();
+        for (int copy = 0; copy < count; copy++) {
+            long index = cluster.getStatus("c").snapshotIndex();
+            commitUntil(() -> cluster.getStatus("c").snapshotIndex() > index);
+        }
+    }
+
+    private void commitUntil(BooleanSupplier condition) {
+        cluster.waitFor(() -> {
+            cluster.commitValues(4);
+            cluster.assertNoValueLost("b");
+            return condition.getAsBoolean();
+        });
+    }
+
+    /** Uses no read barrier, which would itself end the deferral. */
+    private void waitForExecution() {
+        cluster.waitFor(() -> !cluster.getStatus("c").hasDeferredEntries()
+                && standby.copyValues()
+                        .equals(cluster.getNode("a").stateMachine().copyValues()));
+    }
+}

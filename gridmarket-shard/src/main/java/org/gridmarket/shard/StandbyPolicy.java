@@ -1,0 +1,72 @@
+package org.gridmarket.shard;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.core.Limits;
+import org.gridmarket.replication.SystemProperties;
+
+/** Decides whether a node has the CPU to execute its standby replicas. One thread samples, and any may record or read. */
+final class StandbyPolicy {
+    private static final String PREFIX = "gridmarket.standby.";
+
+    /** At 0 a standby executes only when its group needs it, and at 100 always; journal/standby-replica.md compares them. */
+    static final long MAX_CPU_PERCENT = readProperty("maxCpuPercent", 100, 0, 100);
+
+    /** About 30 s of entries under load, which is also the interval between a follower's snapshots. */
+    static final long MAX_DEFERRED_ENTRIES = readProperty("maxDeferredEntries", 1000, 1, 50_000);
+
+    /** If the other replicas execute in a smaller share of the cores, execution is not what keeps the node busy. */
+    private static final double MIN_APPLY_UTILIZATION = 0.1;
+
+    /** Loading a snapshot takes seconds and fills the old generation, so it waits until the load has clearly fallen. */
+    private static final long RESTORE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final double RESTORE_UTILIZATION_MARGIN = 0.1;
+
+    private final double maxUtilization;
+    private final LongAdder standbyNanos = new LongAdder();
+    private final LongAdder otherApplyNanos = new LongAdder();
+    private final CpuMeter standbyCpu;
+    private final CpuMeter otherApplyCpu;
+    private long restoreTimeNanos;
+    private volatile boolean defersEntries;
+    private volatile boolean defersRestore;
+
+    StandbyPolicy(long maxCpuPercent, int coreCount, long nowNanos) {
+        this.maxUtilization = maxCpuPercent / 100.0;
+        this.standbyCpu = new CpuMeter(standbyNanos::sum, coreCount, nowNanos);
+        this.otherApplyCpu = new CpuMeter(otherApplyNanos::sum, coreCount, nowNanos);
+        this.restoreTimeNanos = nowNanos;
+    }
+
+    void recordApply(boolean isStandby, long cpuNanos) {
+        (isStandby ? standbyNanos : otherApplyNanos).add(cpuNanos);
+    }
+
+    void takeSample(double processUtilization, long nowNanos) {
+        standbyCpu.takeSample(nowNanos);
+        otherApplyCpu.takeSample(nowNanos);
+        double utilization = processUtilization - standbyCpu.getUtilization();
+        if (isBusy(utilization + RESTORE_UTILIZATION_MARGIN)) {
+            restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
+        }
+        defersEntries = isBusy(utilization);
+        defersRestore = nowNanos - restoreTimeNanos < 0;
+    }
+
+    /** @param needsRestore whether the replica must load a copied snapshot before it can apply an entry */
+    boolean shouldDefer(boolean needsRestore) {
+        return needsRestore ? defersRestore : defersEntries;
+    }
+
+    private boolean isBusy(double utilization) {
+        return maxUtilization == 0
+                || (Math.min(1, utilization) > maxUtilization
+                        && otherApplyCpu.getUtilization() > MIN_APPLY_UTILIZATION);
+    }
+
+    private static long readProperty(String name, long defaultValue, long minimum, long maximum) {
+        String key = PREFIX + name;
+        return Limits.checkRange(key, SystemProperties.readLong(key, defaultValue), minimum, maximum);
+    }
+}
