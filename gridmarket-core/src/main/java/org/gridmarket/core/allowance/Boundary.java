@@ -77,6 +77,11 @@ public final class Boundary {
         return depth == 0;
     }
 
+    /** Returns whether every link up to the root is fresh, as far as this market knows. */
+    public boolean canReachRoot() {
+        return isRoot() || (link.isFresh() && !link.getSliceSignal().cutOff());
+    }
+
     public RecoveryPhase getRecoveryPhase() {
         return recoveryPhase;
     }

@@ -22,6 +22,11 @@ final class BalancingHandler implements FeederSlices.Listener {
 
     @Override
     public void onDepthGranted(int slot) {
-        book.offers.markImproved(slot, slot + 1, Urgency.PROMPT);
+        book.depthWait.retrySlot(slot);
+    }
+
+    @Override
+    public boolean isFillWaiting(int slot) {
+        return book.depthWait.isWaitingIn(slot);
     }
 }

@@ -35,6 +35,7 @@ final class Book {
     final Positions positions;
     final Ledger ledger;
     final FeederSlices slices;
+    final DepthWait depthWait = new DepthWait(this);
     final MarketMaker maker;
     final Offers offers;
 
@@ -184,6 +185,7 @@ final class Book {
 
     void closeSlot() {
         slices.closeSlot();
+        depthWait.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -213,6 +215,7 @@ final class Book {
         policy.transfer(codec);
         ledger.transfer(codec);
         slices.transfer(codec);
+        depthWait.transfer(codec);
 
         offers.transfer(codec);
         codec.transferBits(changedRows);
@@ -237,6 +240,7 @@ final class Book {
                 quotes,
                 positions,
                 slices,
+                depthWait,
                 changedRows,
                 urgentRows,
                 curveTimer,

@@ -255,10 +255,12 @@ public final class Feeder implements Allocator {
             requestCurvesNow();
         }
         queueServer.servePendingReleases();
+        book.depthWait.retryIfExpired();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
             book.slices.returnUnusedDepth();
+            book.depthWait.finishPass();
             if (curveBuilder.hasIdleHeadroom()) {
                 curveTimer.request(Urgency.PROMPT);
             }
@@ -270,6 +272,7 @@ public final class Feeder implements Allocator {
     public long getIdleUntilMillis() {
         boolean busy = curtailer.isActive()
                 || book.slices.isReportDue()
+                || book.depthWait.isWaiting()
                 || releaser.isRetryDue()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : closer.getNextExpiryMillis();

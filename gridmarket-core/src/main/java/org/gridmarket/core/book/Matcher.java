@@ -27,6 +27,9 @@ final class Matcher {
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
 
+    /** The energy of the order being filled that waits for a balancing round. */
+    private long waitingWh;
+
     Matcher(Book book, Trader trader) {
         this.book = book;
         this.trader = trader;
@@ -58,6 +61,7 @@ final class Matcher {
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
+        waitingWh = 0;
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
@@ -69,7 +73,7 @@ final class Matcher {
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order);
+                long unfilledWh = orders.getUnfilledWh(order) - waitingWh;
                 if (!limited) {
                     fillSegment(order, segment, unfilledWh);
                 } else if (advanceWh > 0) {
@@ -97,17 +101,21 @@ final class Matcher {
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > 0 && !schedule.isFull();
+        return orders.getUnfilledWh(order) > waitingWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
         return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
+    /** Returns the energy that was filled or waits for depth. */
     private long fillSegment(int order, int segment, long maxWh) {
         long maxWatts = computeMaxWatts(order, segment);
         long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
         long energyWh = limitByCost(order, availableWh);
+        long deferredWh = deferExcess(order, segment, energyWh);
+        waitingWh += deferredWh;
+        energyWh -= deferredWh;
         if (energyWh < availableWh) {
             book.slices.requestDepth(getSegmentRow(order), availableWh - energyWh);
         }
@@ -123,7 +131,13 @@ final class Matcher {
             }
             trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
         }
-        return energyWh;
+        return energyWh + deferredWh;
+    }
+
+    /** Returns the part of {@code energyWh} that waits for depth: all of it, if the rest would be below the minimum power. */
+    private long deferExcess(int order, int segment, long energyWh) {
+        long excessWh = evaluator.namesQuote() ? 0 : book.depthWait.deferExcess(getSegmentRow(order), energyWh);
+        return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
     }
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */

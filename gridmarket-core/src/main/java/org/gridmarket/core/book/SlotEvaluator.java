@@ -98,6 +98,10 @@ final class SlotEvaluator {
         return cost;
     }
 
+    boolean namesQuote() {
+        return quoteVersion != Command.NO_QUOTE;
+    }
+
     /** Returns the highest cost that the order's limit price and its named quote allow in {@code slot}. */
     int getMaxCost(int slot) {
         if (quoteVersion == Command.NO_QUOTE) {

@@ -89,6 +89,11 @@ public final class MarketMaker {
         return energy.computeSlippage(row, energyWh);
     }
 
+    /** Returns the part of {@code energyWh} that {@code row} would trade in a worse tranche than that of the root's load. */
+    public long computeExcessWh(int row, long energyWh) {
+        return energy.computeExcessWh(row, energyWh);
+    }
+
     /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
     public int computeCostAtLevel(int row, int level) {
         return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row) + computeRent(row, level);

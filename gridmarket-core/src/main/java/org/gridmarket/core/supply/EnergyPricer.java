@@ -1,5 +1,6 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
@@ -41,6 +42,16 @@ public final class EnergyPricer {
         int sign = Horizon.toDirection(row).getSign();
         long amount = slices.getSlice(slot).computeDeviceAmount(slices.getNetWh(slot), sign * energyWh);
         return (int) (amount / energyWh) - sign * boundary.getEnergyPrice(row);
+    }
+
+    public long computeExcessWh(int row, long energyWh) {
+        if (isFlat(row, energyWh) || boundary.isRoot()) {
+            return 0;
+        }
+        Direction direction = Horizon.toDirection(row);
+        SupplySlice slice = slices.getSlice(Horizon.toSlot(row));
+        long edgeWh = direction.getSign() * slice.getEdgeWh(slice.findLevelTranche(), direction == Direction.IMPORT);
+        return IntegerMath.clamp(rows.get(row, Row.NET_WH) + energyWh - edgeWh, 0, energyWh);
     }
 
     private boolean isFlat(int row, long energyWh) {

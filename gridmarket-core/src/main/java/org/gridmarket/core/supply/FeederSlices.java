@@ -28,6 +28,9 @@ public final class FeederSlices {
 
         /** The depth that an order requested in {@code slot} has arrived. */
         void onDepthGranted(int slot);
+
+        /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
+        boolean isFillWaiting(int slot);
     }
 
     private final Boundary boundary;
@@ -189,9 +192,13 @@ public final class FeederSlices {
             return false;
         }
         republishedSlots.clear(slot);
-        boolean granted = awaitedSlots.get(slot) && transferWh != 0;
+        boolean granted = awaitedSlots.get(slot) && (transferWh != 0 || listener.isFillWaiting(slot));
         // Another round would take granted depth back before an order can use it.
-        changedSlots.set(slot, !granted && (changedSlots.get(slot) || awaitedSlots.get(slot)));
+        changedSlots.set(slot, !granted && changedSlots.get(slot));
+        if (awaitedSlots.get(slot) && !granted) {
+            requestedSlots.set(slot);
+            reportDue = true;
+        }
         heldSlots.set(slot, granted);
         awaitedSlots.clear(slot);
         return granted;
@@ -256,25 +263,20 @@ public final class FeederSlices {
         }
     }
 
-    /** Returns the granted depth that a pass over the queue has left unused. */
+    /** Returns the granted depth that a pass over the queue has left unused, by a round without this demand. */
     public void returnUnusedDepth() {
-        for (int slot = heldSlots.nextSetBit(0); slot >= 0; slot = heldSlots.nextSetBit(slot + 1)) {
-            requestRoundIfUnbalanced(slot);
-        }
+        requestedSlots.or(heldSlots);
+        reportDue |= !heldSlots.isEmpty();
         heldSlots.clear();
     }
 
     /** Requests a round for each slot that its last one left unbalanced, such as after a lost message. */
     public void review() {
         for (int slot = 0; slot < horizon.getSlotCount() && !boundary.isRoot(); slot++) {
-            requestRoundIfUnbalanced(slot);
-        }
-    }
-
-    private void requestRoundIfUnbalanced(int slot) {
-        if (hasEdges(slot) && !getSlice(slot).isBalanced(getNetWh(slot))) {
-            changedSlots.set(slot);
-            requestRound(slot);
+            if (hasEdges(slot) && !getSlice(slot).isBalanced(getNetWh(slot))) {
+                changedSlots.set(slot);
+                requestRound(slot);
+            }
         }
     }
 

@@ -30,7 +30,8 @@ final class ShareDivider {
             freeShare -= Math.max(0, newShare - getHeldShare(child));
             SliceSignal signal = child.getSliceSignal();
             if (newShare != signal.share()) {
-                child.setSliceSignal(new SliceSignal(newShare, signal.round(), signal.transferredWh()));
+                child.setSliceSignal(
+                        new SliceSignal(newShare, signal.round(), signal.transferredWh(), signal.cutOff()));
             }
         }
     }

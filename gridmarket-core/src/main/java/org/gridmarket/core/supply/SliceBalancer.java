@@ -101,7 +101,8 @@ public final class SliceBalancer {
             children[index].setSliceSignal(new SliceSignal(
                     children[index].getSliceSignal().share(),
                     signal.round(),
-                    SlotValues.copyOf(firstEpochSlot, transferredWh[index])));
+                    SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
+                    !boundary.canReachRoot()));
         }
     }
 
@@ -139,8 +140,14 @@ public final class SliceBalancer {
 
     /** The upward half of a tick. At a root it changes the link's signal. */
     public void report() {
+        boolean cutOff = !boundary.canReachRoot();
         boolean waiting = false;
         for (int index = 0; index < children.length; index++) {
+            SliceSignal sent = children[index].getSliceSignal();
+            // A child may also have been added since the round was passed on.
+            if (sent.cutOff() != cutOff || sent.round().id() != signal.round().id()) {
+                children[index].setSliceSignal(sent.withRound(signal.round(), cutOff));
+            }
             boolean reachable = children[index].isFresh()
                     && children[index].getSliceReport().weight() > 0;
             reportDue |= reachable != reachableChildren.get(index);
@@ -152,16 +159,12 @@ public final class SliceBalancer {
         }
         reportDue = false;
         ShareDivider.divide(signal.share(), children);
-        for (Link child : children) {
-            // A child may have been added since the round was passed on.
-            child.setSliceSignal(child.getSliceSignal().withRound(signal.round()));
-        }
         if (!waiting) {
             int oldReachableShare = link.getSliceReport().reachableShare();
             link.setSliceReport(sumReports());
             if (boundary.isRoot()) {
-                link.setSliceSignal(
-                        signal.withRound(planNextRound(link.getSliceReport().reachableShare() != oldReachableShare)));
+                link.setSliceSignal(signal.withRound(
+                        planNextRound(link.getSliceReport().reachableShare() != oldReachableShare), false));
             }
         }
     }

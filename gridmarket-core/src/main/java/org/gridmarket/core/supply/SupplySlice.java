@@ -12,6 +12,9 @@ import org.gridmarket.core.allowance.SupplyCurves;
  * @param preparedWh the transfer that an open round may commit in whole, in part or not at all
  */
 record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transferredWh, long preparedWh, int levelWh) {
+    /** Less depth than this is not worth a round. */
+    private static final int MIN_SHARED_DEPTH_WH = 16;
+
     static SupplySlice of(SupplyCurves curves, long epochSlot, SliceSignal signal, long preparedWh) {
         return new SupplySlice(
                 curves,
@@ -62,10 +65,17 @@ record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transfer
         return curves.findTranche(epochSlot, WHOLE_SHARE, levelWh);
     }
 
-    /** Returns the net import half way from the feeder's share of the level to an edge of the level's tranche. */
+    /**
+     * Returns the net import at which the feeder has halved the distance from its share of the level to the tranche edge ahead, or
+     * doubled that to the edge behind. In the second case its siblings lack the depth that it has gained.
+     */
     long computeRequestThresholdWh(boolean importing) {
         long targetWh = SupplyCurves.scale(levelWh, share);
-        return transferredWh + targetWh + (getLoadEdgeWh(findLevelTranche(), importing) - targetWh) / 2;
+        int tranche = findLevelTranche();
+        long distanceWh = Math.min(
+                Math.abs(getLoadEdgeWh(tranche, importing) - targetWh) / 2,
+                Math.abs(getLoadEdgeWh(tranche, !importing) - targetWh) + MIN_SHARED_DEPTH_WH);
+        return transferredWh + targetWh + (importing ? distanceWh : -distanceWh);
     }
 
     boolean isBalanced(long netWh) {

@@ -9,7 +9,7 @@
  * load between slices in a two-phase commit:
  *
  * <ol>
- *   <li>A feeder that has used half of the distance to a tranche edge requests a round.
+ *   <li>A feeder that has halved or doubled its distance to a tranche edge requests a round.
  *   <li>The root announces its load, the <i>level</i>.
  *   <li>Each feeder prepares the transfer that would bring it to its share of the level. Until it learns the result, it
  *       trades at the worse of its prices with and without that transfer, so every result is safe.

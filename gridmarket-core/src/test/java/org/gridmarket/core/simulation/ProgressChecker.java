@@ -21,6 +21,7 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.MarketDetail;
@@ -317,9 +318,30 @@ final class ProgressChecker {
             return price != null;
         }
         Side oppositeSide = terms.side() == Side.BUY ? Side.SELL : Side.BUY;
-        return terms.side().getDirection().getSign() * (terms.limitPrice() - price.energyPrice()) >= 0
+        int energyPrice = terms.side() == Side.BUY ? price.energyPrice() : computeExportPrice(slot);
+        return terms.side().getDirection().getSign() * (terms.limitPrice() - energyPrice) >= 0
                 && grid.getQueries(device.feederId()).listHomeDevices(device.feederId(), device.homeId()).stream()
                         .allMatch(other -> sumBookedWatts(other.orders(), oppositeSide, slot) == 0);
+    }
+
+    /** Returns the merit-order price just below the root's load. At a tranche edge the quote has the price just above it. */
+    private int computeExportPrice(int slot) {
+        MarketDetail.Slot rootSlot = getSlot(RandomWorkload.ROOT_ID, slot);
+        long importWh = grid.getEvents().stream()
+                .flatMap(event -> event.changes().stream())
+                .filter(change ->
+                        change.startMillis() - change.startMillis() % grid.getSlotMillis() == rootSlot.startMillis())
+                .mapToLong(RecordedEvent.Change::energyWh)
+                .sum();
+        long roundingWh = 2L * grid.listMarketIds().size();
+        long remainingWatts = rootSlot.baseLoadWatts() + (importWh - roundingWh) * 3_600_000 / grid.getSlotMillis();
+        List<Tranche> tranches = grid.listTranches(RandomWorkload.ROOT_ID, rootSlot.startMillis());
+        int index = 0;
+        while (index < tranches.size() - 1
+                && remainingWatts >= tranches.get(index).quantityWatts()) {
+            remainingWatts -= tranches.get(index++).quantityWatts();
+        }
+        return tranches.get(index).price();
     }
 
     private long sumBookedWatts(List<DeviceDetail.Order> orders, Side side, int slot) {

@@ -100,9 +100,33 @@ class SupplyDepthTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    void paymentAboveTheMeritOrderCostBecomesSupplySpread(int shardCount) {
+    void fillBeyondTheSliceWaitsForTheCheaperSupplyOfASibling(int shardCount) {
         TestGrid grid = buildTree(shardCount);
+
+        assertThat(grid.place("a", buy(3000)).filledWh()).isEqualTo(2000);
+        grid.runTicks(2 * shardCount);
+
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(3000L * LOW_PRICE, 0, 3000L * LOW_PRICE, 0));
+    }
+
+    @Test
+    void waitTimesOutAndDoesNotRecurWhileTheRootIsCutOff() {
+        TestGrid grid = buildTree(4);
+        grid.getNetwork().isolateMarket("gsp");
         grid.place("a", buy(3000));
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(3000);
+        assertThat(grid.place("b", buy(1000)).sumAmounts()).isEqualTo(1000L * HIGH_PRICE);
+    }
+
+    @Test
+    void paymentAboveTheMeritOrderCostBecomesSupplySpread() {
+        TestGrid grid = buildTree(4);
+        grid.getNetwork().isolateMarket("left");
+        grid.runPriceRounds();
+        assertThat(grid.place("a", buy(3000)).filledWh()).isEqualTo(3000);
+        grid.getNetwork().clearFaults();
         grid.runPriceRounds();
 
         long cost = 3000L * LOW_PRICE;
