@@ -60,4 +60,4 @@ minutes old, and a move or a snapshot transfer from that replica would have made
 then have stopped expiry. Market time resists one wrong clock, but runs faster in simulations. Each snapshot now records the
 group's uptime instead. A restart forgets the uptime since the last snapshot, which only lengthens the retention.
 
-[Statements](statements.md) outlive the events. Compacted segments are never deleted.
+[Statements](statements.md) outlive the events, and closed segments are [compressed](history-compression.md). Compacted segments are never deleted.

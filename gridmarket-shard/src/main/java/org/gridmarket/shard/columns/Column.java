@@ -36,5 +36,7 @@ public enum Column {
     CHANGE_POWER,
     CHANGE_POWER_LOW,
     CHANGE_PRICE,
-    CHANGE_REMAINDER
+    CHANGE_REMAINDER,
+    COUNT,
+    MESSAGES
 }

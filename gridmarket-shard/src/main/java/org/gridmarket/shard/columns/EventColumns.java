@@ -15,9 +15,6 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIEL
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.OrderStatus.ORDER_STATUS_FILLED_VALUE;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,17 +36,16 @@ public final class EventColumns {
     private static final int CHANGE_REMAINDERS_SHIFT = 5;
 
     private final ColumnBlock block;
-    private final EventRow row = new EventRow();
+    private final MessageRow row = MessageRow.createForEvent();
     private final ByteCursor output = new ByteCursor();
     /** The last value that each field had, by field number. */
     private final long[] previousNumbers = new long[row.numbers.length];
 
-    private final LongArrayList shapes = new LongArrayList();
-    private final Long2IntMap shapeNumbers = new Long2IntOpenHashMap();
+    private final ShapeDictionary shapes = new ShapeDictionary();
     private final List<Feeder> feeders = new ArrayList<>();
     private final Map<ByteBuffer, Feeder> feedersById = new HashMap<>();
-    private byte[] previousFeederId = EventRow.NO_BYTES;
-    private byte[] previousOrderId = EventRow.NO_BYTES;
+    private byte[] previousFeederId = MessageRow.NO_BYTES;
+    private byte[] previousOrderId = MessageRow.NO_BYTES;
 
     // The present event's terms, in zigzag form, or 0.
     private long energy;
@@ -109,12 +105,12 @@ public final class EventColumns {
         transferNumber(
                 QUEUED_WH_FIELD_NUMBER, Column.QUEUED, Math.max(0, energy / 2 - row.numbers[FILLED_WH_FIELD_NUMBER]));
         transferChanges(row.changes.elements(), row.changes.size());
-        if (row.hasField(EventRow.TAIL_BIT)) {
+        if (row.hasField(MessageRow.TAIL_BIT)) {
             row.tail = block.transferBytes(Column.OPAQUE_BYTES, row.tail);
         }
     }
 
-    /** Transfers the present fields, the type, the status and the value counts as one symbol, because few combinations occur. */
+    /** Transfers the present fields, the type, the status and the value counts. */
     private void transferShape() {
         long type = row.numbers[TYPE_FIELD_NUMBER];
         long status = row.numbers[STATUS_FIELD_NUMBER];
@@ -127,14 +123,7 @@ public final class EventColumns {
                 | status << 24
                 | (long) row.command.size() << 32
                 | (long) row.changes.size() << 40;
-        int number = (int) block.transferUnsigned(Column.SHAPE, shapeNumbers.get(shape));
-        if (number == 0) {
-            shape = block.transferUnsigned(Column.NEW_SHAPE, shape);
-            shapes.add(shape);
-            shapeNumbers.put(shape, shapes.size());
-        } else {
-            shape = shapes.getLong(number - 1);
-        }
+        shape = shapes.transferShape(block, shape);
         row.fieldMask = (int) shape & 0xFFFF;
         row.numbers[TYPE_FIELD_NUMBER] = shape >> 16 & 0xFF;
         row.numbers[STATUS_FIELD_NUMBER] = shape >> 24 & 0xFF;

@@ -18,7 +18,7 @@ public final class StatementFields {
     /** The changes count from the event's time rounded down to this unit. */
     private static final long ORIGIN_UNIT_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
-    private final EventRow row = new EventRow();
+    private final MessageRow row = MessageRow.createForEvent();
     private final ByteCursor reduced = new ByteCursor();
 
     public void parseEvent(byte[] bytes, int offset, int length) {

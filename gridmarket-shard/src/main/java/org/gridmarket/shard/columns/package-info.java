@@ -1,2 +1,2 @@
-/** Lossless compression of encoded events, by columns; see journal/history-compression.md. */
+/** Lossless compression of events and log entries, by columns; see journal/history-compression.md. */
 package org.gridmarket.shard.columns;

@@ -2,35 +2,50 @@ package org.gridmarket.shard.columns;
 
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.FEEDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.ORDER_ID_FIELD_NUMBER;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
- * An encoded event, split into its fields without interpreting them. It is reused. The bytes from the first field that is
- * unknown or out of order are kept whole, so a new field of the event needs no change here.
+ * An encoded event or command, split into its fields without interpreting them. It is reused. The bytes from the first field that is
+ * unknown or out of order are kept whole, so a new field needs no change here.
  */
-final class EventRow {
+final class MessageRow {
     static final byte[] NO_BYTES = {};
     /** The bit of {@link #fieldMask} that says that {@link #tail} is not empty. */
     static final int TAIL_BIT = 0;
 
+    private static final int MAX_TEXT_FIELD = 4;
+
     /** Bit N says that field N is present. */
     int fieldMask;
     /** By field number. */
-    final byte[][] texts = {NO_BYTES, NO_BYTES, NO_BYTES, NO_BYTES};
+    final byte[][] texts = new byte[MAX_TEXT_FIELD + 1][];
     /** By field number. */
     final long[] numbers = new long[COMMAND_FIELD_NUMBER];
-    /** The packed values, still in zigzag form. */
+    /** An event's packed values, still in zigzag form. */
     final LongArrayList command = new LongArrayList();
 
     final LongArrayList changes = new LongArrayList();
     byte[] tail = NO_BYTES;
 
     private final ByteCursor input = new ByteCursor();
+
+    private final int textFieldMask;
+
+    MessageRow(int textFieldMask) {
+        this.textFieldMask = textFieldMask;
+    }
+
+    static MessageRow createForEvent() {
+        return new MessageRow(1 << DEVICE_ID_FIELD_NUMBER | 1 << FEEDER_ID_FIELD_NUMBER | 1 << ORDER_ID_FIELD_NUMBER);
+    }
 
     boolean hasField(int field) {
         return (fieldMask & (1 << field)) != 0;
@@ -45,12 +60,12 @@ final class EventRow {
         tail = NO_BYTES;
     }
 
-    /** Parses what {@code EventEncoder} wrote. */
+    /** Malformed bytes cause an {@link IndexOutOfBoundsException}, or a row that serializes differently. */
     void parse(byte[] bytes, int offset, int length) {
         clear();
         input.bytes = bytes;
         input.offset = offset;
-        int endOffset = offset + length;
+        int endOffset = Objects.checkFromIndexSize(offset, length, bytes.length) + length;
         for (int field = 1; field <= CHANGES_FIELD_NUMBER && input.offset < endOffset; field++) {
             if (bytes[input.offset] == getTag(field)) {
                 input.offset++;
@@ -65,8 +80,8 @@ final class EventRow {
     }
 
     private void parseField(int field, long valueOrLength) {
-        if (field <= ORDER_ID_FIELD_NUMBER) {
-            texts[field] = new byte[(int) valueOrLength];
+        if (isText(field)) {
+            texts[field] = new byte[(int) Objects.checkIndex(valueOrLength, input.bytes.length)];
             input.readBytes(texts[field], 0, texts[field].length);
         } else if (field < COMMAND_FIELD_NUMBER) {
             numbers[field] = valueOrLength;
@@ -89,7 +104,7 @@ final class EventRow {
     }
 
     private void serializeField(int field, ByteCursor output) {
-        if (field <= ORDER_ID_FIELD_NUMBER) {
+        if (isText(field)) {
             output.writeVarint(texts[field].length);
             output.writeBytes(texts[field], 0, texts[field].length);
         } else if (field < COMMAND_FIELD_NUMBER) {
@@ -107,8 +122,12 @@ final class EventRow {
         }
     }
 
-    private static int getTag(int field) {
-        boolean isNumber = field > ORDER_ID_FIELD_NUMBER && field < COMMAND_FIELD_NUMBER;
+    private boolean isText(int field) {
+        return (textFieldMask & (1 << field)) != 0;
+    }
+
+    private int getTag(int field) {
+        boolean isNumber = !isText(field) && field < COMMAND_FIELD_NUMBER;
         return field << 3 | (isNumber ? WireFormat.WIRETYPE_VARINT : WireFormat.WIRETYPE_LENGTH_DELIMITED);
     }
 }

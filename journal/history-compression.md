@@ -1,0 +1,73 @@
+# Compressing the history and the log
+
+## Problem
+
+A node stored about 100 bytes for each command for 7 to 14 days, so 32 GB lasted nine hours of peak. The target was 25.
+
+## Data
+
+All data was written by running clusters. Times are thread CPU on a shared machine with a load average of 40 to 150, and varied
+by a third between repeats.
+
+| Name | Source |
+|---|---|
+| bench | Release 0.1.0, `bench --devices 1000000 --rate 20000 --seed 71`. 1.06 events for each command. The columns were designed on it |
+| fleet | Release 0.1.0, `fleet` on `evening-peak --scale 0.05 --seed 72`. 1.6 events for each command. Not tuned on |
+| split | This release, `bench --devices 300000 --rate 10000 --seed 73`, where one substation's 600 feeders span three shards. Not tuned on |
+
+## Events
+
+| Option | Bytes for each event, bench | fleet | ns for each event |
+|---|---|---|---|
+| Raw | 78.4 | 78.0 | |
+| Zstandard -3 on 128 KiB blocks | 53.3 | 43.4 | 200 to 280 |
+| Level 1 | 45.9 | 36.5 | 230 to 380 |
+| Level 3 | 43.1 | 35.7 | 370 to 470 |
+| Level 9 | 39.7 | 32.8 | 2,200 to 3,100 |
+| Columns, then level 1, on 64 KiB | 20.8 | 16.8 | 820 to 1,200 |
+| **The same on 128 KiB** | 19.6 | 15.8 | 720 to 1,140 |
+| The same on 256 KiB | 18.8 | 15.2 | 670 to 850 |
+| 128 KiB, predicting a price from the last one for the same slots | 19.3 | | Equal. Removed: 0.3 bytes did not pay for the code |
+| 128 KiB, with a 256-entry match table | 19.9 | | 50 less. Removed |
+
+Columns drop the record's checksum and length, which can be recomputed, and give each field its own Huffman table. What remains
+is mostly noise: the link to the previous event 3.3 bytes, the device 3.3, the changes 4.8 and the command's terms 4.
+Zstandard takes a quarter of the time, and parsing about a third. With file I/O and checksums, a whole segment costs 1.0 to 1.2 µs
+for each event.
+
+A larger block makes each step along a device's chain dearer. One step took 1.0 to 1.6 ms at 128 KiB, and 0.8 to 1.1 ms once
+decoding stopped at the record. **That is the price:** a device with 70 retained events now costs 60 ms to list or bill.
+
+Expiry, a week later, costs 2.1 to 2.8 µs for each event, and leaves 7.5 bytes (fleet: 5.7) of [statements](statements.md).
+
+## Log
+
+**Wrong guess:** that the archived log takes 10 bytes for each command. It took 17, and far more where markets talk across shards.
+
+| Option | Bytes for each command, bench | ns | split: the parent's shard, the others | split with 100 clients |
+|---|---|---|---|---|
+| Level 1 | 17.3 | 160 to 220 | 161, 46, 36 | 172, 48, 38 |
+| Level 1 with long-distance matching | 17.3 | 250 to 320 | 123, 45, 36 | |
+| Level 1, 8 MiB window, larger table | 15.1 | 370 to 560 | 67, 36, 30 | |
+| Level 3 | 14.6 | 440 to 730 | 67, 34, 29 | |
+| **Command columns, and each link's messages side by side** | 9.9 | 370 to 530 | 57, 29, 23 | 63, 31, 26 |
+
+The chosen format costs 0.9 to 1.9 µs for each command on split. These figures omit the records' headers.
+
+Messages are a cost of time and placement, not of commands: the parent's shard logged 490 raw bytes for each of 270,000 messages in
+three minutes. Summaries that carry only what changed would cure that; the archive cannot.
+
+## Result
+
+A command on bench takes 9.9 + 1.06 × 18.9 = 30 bytes, which misses 25. Its terms are stored twice, in the log and in its decision.
+Storing them once would make a repeated command's answer depend on the log's archive, which each replica cuts elsewhere.
+
+Keeping four snapshots for each retention period, not one, ends the retention after 8.75 days at most, not 14. Daily two-hour peaks
+of 10,000 commands/s then need 72 million × (8.75 × 30 + 5.25 × 8) = 22 GB after a fortnight, or 22 bytes for each command, plus up
+to six copies of the state. That is computed, not run.
+
+## When to compress
+
+Inside the snapshot, a pause, a backup and a catching-up peer would all wait for it. A thread of its own could delete a file that
+a snapshot was about to link. So a low-priority thread prepares files, and the next snapshot renames them. It waits while the process
+uses over 70% of its cores, for up to four segments for each shard, so a short benchmark at saturation does not pay for it.
