@@ -44,3 +44,10 @@ Both objections disappear, and the Content-Security-Policy stays same-origin.
   passed. Relief now has its own series.
 - Supply points were listed as g1, g10, g11, g12, g2. Ids now sort by their numbers.
 - At a root the allowance equals the limit and was hidden under it. The dashed line is now drawn last.
+
+## Demand turned away
+
+"Queued" came from the summary for the parent, which is capped at the capacity, so a full slot showed 0 kW. An uncapped column
+in the summary would send a message whenever a blocked queue changes, on the order path, whether or not anyone looks. Instead
+the shards of the viewed subtree scan its queued orders on request, releasing their lock every 0.5 ms. Ties in "Most congested"
+use each feeder's unfilled energy, which needs no schedules, summed up the tree by the gateway.

@@ -18,6 +18,7 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.DeviceViewCodec;
@@ -104,6 +105,32 @@ public final class Queries {
 
     public CompletableFuture<MarketDetail> getMarket(String marketId) {
         return callMarket(marketId, QueryServiceGrpc.getGetMarketMethod()).thenApply(MarketViewCodec::decode);
+    }
+
+    /** Returns the demand that waits in the subtree of {@code marketId}. The shards of its feeders scan their orders. */
+    public CompletableFuture<QueuedPower> sumQueuedPower(String marketId) {
+        MarketRequest request = MarketRequest.newBuilder().setMarketId(marketId).build();
+        return getRoutingTable()
+                .thenCompose(table -> Futures.gather(
+                        listSubtreeShardIds(table, marketId),
+                        shardId -> callShard(
+                                        shardId,
+                                        QueryServiceGrpc.getSumQueuedPowerMethod(),
+                                        id -> request.toBuilder().setShardId(id).build())
+                                .thenApply(power ->
+                                        new QueuedPower(power.getImportWattsMap(), power.getExportWattsMap()))))
+                .thenApply(powers -> QueuedPower.sum(powers.values()));
+    }
+
+    private static Set<Integer> listSubtreeShardIds(RoutingTable table, String subtreeId) {
+        Set<Integer> shardIds = new HashSet<>(Set.of(table.getShardId(subtreeId)));
+        for (RoutingTable.Market market : table.markets().values()) {
+            if (!shardIds.contains(market.shardId())
+                    && table.listPathIds(market.id()).contains(subtreeId)) {
+                shardIds.add(market.shardId());
+            }
+        }
+        return shardIds;
     }
 
     /** Lists a feeder's devices in order of enrolment, removed ones included. */

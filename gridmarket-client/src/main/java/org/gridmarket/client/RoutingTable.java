@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,5 +70,14 @@ public record RoutingTable(
                         previous.markets.getOrDefault(market.id(), market).shardId() != market.shardId())
                 .map(Market::id)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the ids from {@code marketId} up to its root, or none if the market is unknown. */
+    public List<String> listPathIds(String marketId) {
+        List<String> pathIds = new ArrayList<>();
+        for (Market market = markets.get(marketId); market != null; market = markets.get(market.parentId())) {
+            pathIds.add(market.id());
+        }
+        return pathIds;
     }
 }

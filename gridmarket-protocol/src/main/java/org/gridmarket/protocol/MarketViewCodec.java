@@ -38,6 +38,7 @@ public final class MarketViewCodec {
                 .setDeviceCount(market.deviceCount())
                 .setLiveOrderCount(market.liveOrderCount())
                 .setQueuedOrderCount(market.queuedOrderCount())
+                .setOwnQueuedWh(market.ownQueuedWh())
                 .setFlowWatts(market.flowWatts())
                 .setImportLimitWatts(market.importLimitWatts())
                 .setExportLimitWatts(market.exportLimitWatts())
@@ -82,6 +83,7 @@ public final class MarketViewCodec {
                 market.getDeviceCount(),
                 market.getLiveOrderCount(),
                 market.getQueuedOrderCount(),
+                market.getOwnQueuedWh(),
                 market.getFlowWatts(),
                 market.getImportLimitWatts(),
                 market.getExportLimitWatts(),

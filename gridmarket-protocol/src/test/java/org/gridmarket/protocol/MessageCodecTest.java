@@ -96,6 +96,7 @@ class MessageCodecTest {
                 1,
                 2,
                 3,
+                10,
                 -4,
                 5,
                 6,

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
@@ -13,6 +15,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
+import org.gridmarket.core.view.QueuedPower;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a feeder's devices and orders, and changes nothing. */
@@ -106,6 +109,45 @@ public final class BookQueries {
                 book.quotes.findLatestPrice(slot),
                 atMaxPower ? Explanation.Constraint.MAX_POWER : constraint,
                 binding ? pathIds.get(book.maker.getBindingDepth(row)) : null);
+    }
+
+    public long sumQueuedWh() {
+        long queuedWh = 0;
+        boolean hasQueue = orders.getQueuedCount(Direction.IMPORT) + orders.getQueuedCount(Direction.EXPORT) > 0;
+        for (int order = 0; hasQueue && order < orders.getRowCount(); order++) {
+            queuedWh += orders.isQueued(order) ? orders.getUnfilledWh(order) : 0;
+        }
+        return queuedWh;
+    }
+
+    public QueuedPower computeQueuedPower() {
+        long[] wattsByRow = new long[book.horizon.getRowCount()];
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isQueued(order)) {
+                addQueuedPower(order, wattsByRow);
+            }
+        }
+        QueuedPower power = QueuedPower.createEmpty();
+        for (int row = 0; row < wattsByRow.length; row++) {
+            power.addWatts(Horizon.toDirection(row), book.horizon.getStartMillis(Horizon.toSlot(row)), wattsByRow[row]);
+        }
+        return power;
+    }
+
+    private void addQueuedPower(int order, long[] wattsByRow) {
+        Schedule schedule = book.readSchedule(order);
+        for (int slot = book.horizon.getSlot(book.getWindowStart(order)); slot < book.getEndSlot(order); slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            long start = Math.max(book.getWindowStart(order), book.horizon.getStartSecond(slot));
+            long end = Math.min(orders.getDeadline(order), book.horizon.getEndSecond(slot));
+            if (start < end
+                    && book.boundary.isOpen(row)
+                    && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
+                long freeWatts = Math.max(0, orders.getUsableWatts(order) - schedule.getPeakWatts(start, end));
+                wattsByRow[row] +=
+                        Math.min(freeWatts, Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
+            }
+        }
     }
 
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {

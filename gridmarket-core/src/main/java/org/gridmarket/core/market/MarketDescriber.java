@@ -9,6 +9,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.ServiceLevel;
@@ -71,6 +72,7 @@ final class MarketDescriber {
                 link.getOutgoingHeader(Summary.Header.DEVICE_COUNT),
                 link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
                 link.getOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT),
+                allocator instanceof Feeder feeder ? feeder.getQueries().sumQueuedWh() : 0,
                 capacity.getBaseWatts(importRow) + allocator.getPosition(importRow),
                 capacity.getLimitWatts(importRow),
                 capacity.getLimitWatts(Horizon.toOppositeRow(importRow)),

@@ -19,6 +19,7 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,16 @@ public final class ShardQueries {
     public @Nullable MarketDetail findMarket(String marketId) {
         Market market = markets.find(marketId);
         return market == null ? null : new MarketDescriber(market).describeDetail();
+    }
+
+    /** Scans the orders of {@code marketId} if it is a feeder in the subtree of {@code subtreeId}. */
+    public QueuedPower computeQueuedPower(String marketId, String subtreeId) {
+        Market market = markets.get(marketId);
+        return market.getAllocator() instanceof Feeder feeder
+                        && (marketId.equals(subtreeId)
+                                || market.getAncestorIds().contains(subtreeId))
+                ? feeder.getQueries().computeQueuedPower()
+                : QueuedPower.createEmpty();
     }
 
     public @Nullable DeviceDetail findDevice(String deviceId) {

@@ -39,6 +39,7 @@ public record MarketDetail(
      * @param allowanceWatts granted minus released; at a root, the capacity that supply covers
      * @param positionWatts committed flexible flow; at a parent, as last reported by the children
      * @param exposureWatts what the market has promised: a feeder's position, or the sum of the children's allowances
+     * @param queuedWatts the queue that the parent sees, which is capped at the capacity; see {@link QueuedPower}
      * @param curveWatts the allowance requested at each of the 16 points
      */
     public record Flow(

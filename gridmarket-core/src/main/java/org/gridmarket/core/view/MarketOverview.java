@@ -6,6 +6,7 @@ import org.gridmarket.core.network.NetworkNode;
  * The headline figures of a market, cheap enough to list for all markets every second. Figures cover the subtree.
  *
  * @param quoting whether any slot is open
+ * @param ownQueuedWh the unfilled energy of a feeder's queued orders; 0 at a parent
  * @param flowWatts base plus committed net import in the current slot
  * @param price the current slot's price in pence per MWh, or 0 if that slot is not open
  * @param peakLoadingPermille the highest flow over the horizon as a share of the limit in its direction, up to 9,999
@@ -18,6 +19,7 @@ public record MarketOverview(
         long deviceCount,
         long liveOrderCount,
         long queuedOrderCount,
+        long ownQueuedWh,
         long flowWatts,
         long importLimitWatts,
         long exportLimitWatts,

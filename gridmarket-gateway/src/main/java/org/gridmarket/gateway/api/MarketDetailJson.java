@@ -6,9 +6,12 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.view.QueuedPower;
 import org.jspecify.annotations.Nullable;
 
 /** The full state of a market. */
@@ -21,7 +24,7 @@ record MarketDetailJson(
         Instant finalBefore,
         List<Slot> slots) {
 
-    static MarketDetailJson of(MarketDetail market) {
+    static MarketDetailJson of(MarketDetail market, Optional<QueuedPower> queued) {
         Map<ServiceLevel, BigDecimal> shortfallPercent = new EnumMap<>(ServiceLevel.class);
         for (ServiceLevel level : ServiceLevel.ALL) {
             shortfallPercent.put(
@@ -34,7 +37,7 @@ record MarketDetailJson(
                 shortfallPercent,
                 MoneyJson.of(market.money()),
                 Instant.ofEpochMilli(market.finalBeforeMillis()),
-                market.slots().stream().map(Slot::of).toList());
+                market.slots().stream().map(slot -> Slot.of(slot, queued)).toList());
     }
 
     record Slot(
@@ -43,13 +46,13 @@ record MarketDetailJson(
             BigDecimal baseLoadKw,
             Flow importFlow,
             Flow exportFlow) {
-        static Slot of(MarketDetail.Slot slot) {
+        static Slot of(MarketDetail.Slot slot, Optional<QueuedPower> queued) {
             return new Slot(
                     Instant.ofEpochMilli(slot.startMillis()),
                     slot.price() == null ? null : QuoteJson.Price.of(slot.price()),
                     Units.toKilo(slot.baseLoadWatts()),
-                    Flow.of(slot.importFlow()),
-                    Flow.of(slot.exportFlow()));
+                    Flow.of(slot, Direction.IMPORT, queued),
+                    Flow.of(slot, Direction.EXPORT, queued));
         }
     }
 
@@ -62,7 +65,8 @@ record MarketDetailJson(
             BigDecimal exposureKw,
             BigDecimal queuedKw,
             List<BigDecimal> curveKw) {
-        static Flow of(MarketDetail.Flow flow) {
+        static Flow of(MarketDetail.Slot slot, Direction direction, Optional<QueuedPower> queued) {
+            MarketDetail.Flow flow = slot.getFlow(direction);
             return new Flow(
                     Units.toKilo(flow.limitWatts()),
                     Units.toKilo(flow.capacityWatts()),
@@ -70,7 +74,8 @@ record MarketDetailJson(
                     Units.toKilo(flow.targetWatts()),
                     Units.toKilo(flow.positionWatts()),
                     Units.toKilo(flow.exposureWatts()),
-                    Units.toKilo(flow.queuedWatts()),
+                    Units.toKilo(queued.map(power -> power.getWatts(direction, slot.startMillis()))
+                            .orElse(flow.queuedWatts())),
                     flow.curveWatts().stream().map(Units::toKilo).toList());
         }
     }

@@ -4,10 +4,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;
@@ -15,6 +17,8 @@ import org.gridmarket.gateway.http.Response;
 
 /** Reads markets, their quotes and the market clock. */
 final class MarketRoutes {
+    private static final long SUBTREE_TIMEOUT_MILLIS = 1000;
+
     private MarketRoutes() {}
 
     private record ClockJson(Instant time, double speed) {}
@@ -40,9 +44,15 @@ final class MarketRoutes {
     }
 
     private static CompletableFuture<Response> getMarket(Request request, GridClient client) {
+        String marketId = request.getPathId("marketId");
+        // A shard of the subtree may be down. The market's own figure is then a lower bound.
+        CompletableFuture<Optional<QueuedPower>> queued = client.getQueries()
+                .sumQueuedPower(marketId)
+                .orTimeout(SUBTREE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .handle((power, failure) -> Optional.ofNullable(power));
         return client.getQueries()
-                .getMarket(request.getPathId("marketId"))
-                .thenApply(market -> Response.json(MarketDetailJson.of(market)));
+                .getMarket(marketId)
+                .thenCombine(queued, (market, power) -> Response.json(MarketDetailJson.of(market, power)));
     }
 
     private static CompletableFuture<Response> getQuote(Request request, GridClient client) {

@@ -1,9 +1,11 @@
 package org.gridmarket.gateway.api;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -51,7 +53,7 @@ final class MarketSearch {
     private final @Nullable String pathEndId;
     private final @Nullable NodeKind kind;
     private final @Nullable State state;
-    private final Comparator<MarketOverview> order;
+    private final SortKey sortKey;
     private final long offset;
     private final long limit;
 
@@ -65,14 +67,14 @@ final class MarketSearch {
         pathEndId = readId(request.getQueryParameter("pathTo"));
         kind = readEnum(request.getQueryParameter("kind"), NodeKind.class);
         state = readEnum(request.getQueryParameter("state"), State.class);
-        order = readOrder(request.getQueryParameter("sort"));
+        sortKey = Objects.requireNonNullElse(readEnum(request.getQueryParameter("sort"), SortKey.class), SortKey.ID);
         offset = request.getQueryParameter("offset").asLongOrElse(0, Integer.MAX_VALUE, 0);
         limit = request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     }
 
     Page createPage(MarketCache.Listing listing) {
         RoutingTable table = listing.table();
-        Set<String> pathIds = listPathIds(table);
+        Set<String> pathIds = pathEndId == null ? Set.of() : Set.copyOf(table.listPathIds(pathEndId));
         Set<Integer> unavailableShardIds = new TreeSet<>(table.shards().keySet());
         unavailableShardIds.removeAll(listing.marketsByShardId().keySet());
         // A market that has just moved may be in the cached lists of two shards.
@@ -86,7 +88,7 @@ final class MarketSearch {
                                 market.node().kind(),
                                 pathIds))
                 .filter(market -> matchedIds.add(market.node().id()))
-                .sorted(order)
+                .sorted(createOrder(listing))
                 .toList();
         List<UnavailableMarket> unavailableMatches = table.markets().values().stream()
                 .filter(market -> unavailableShardIds.contains(market.shardId())
@@ -108,14 +110,15 @@ final class MarketSearch {
                 unavailableMarkets);
     }
 
-    private Set<String> listPathIds(RoutingTable table) {
-        Set<String> pathIds = new HashSet<>();
-        for (RoutingTable.Market market = table.markets().get(pathEndId);
-                market != null;
-                market = table.markets().get(market.parentId())) {
-            pathIds.add(market.id());
-        }
-        return pathIds;
+    private static Map<String, Long> sumQueuedWhBySubtree(MarketCache.Listing listing) {
+        Map<String, Long> queuedWh = new HashMap<>();
+        listing.marketsByShardId().values().stream()
+                .flatMap(List::stream)
+                .filter(market -> market.ownQueuedWh() > 0)
+                .forEach(feeder -> listing.table()
+                        .listPathIds(feeder.node().id())
+                        .forEach(id -> queuedWh.merge(id, feeder.ownQueuedWh(), Long::sum)));
+        return queuedWh;
     }
 
     private boolean matchesNode(String id, @Nullable String nodeParentId, NodeKind nodeKind, Set<String> pathIds) {
@@ -136,15 +139,16 @@ final class MarketSearch {
         return field.isPresent() ? field.asId() : null;
     }
 
-    private static Comparator<MarketOverview> readOrder(Field sort) {
-        ToLongFunction<MarketOverview> figure =
-                switch (Objects.requireNonNullElse(readEnum(sort, SortKey.class), SortKey.ID)) {
-                    case ID -> market -> 0;
-                    case LOADING -> MarketOverview::peakLoadingPermille;
-                    case QUEUE -> MarketOverview::queuedOrderCount;
-                    case PRICE -> MarketOverview::price;
-                };
+    private Comparator<MarketOverview> createOrder(MarketCache.Listing listing) {
+        Map<String, Long> queuedWh = sortKey == SortKey.LOADING ? sumQueuedWhBySubtree(listing) : Map.of();
+        ToLongFunction<MarketOverview> figure = switch (sortKey) {
+            case ID -> market -> 0;
+            case LOADING -> MarketOverview::peakLoadingPermille;
+            case QUEUE -> MarketOverview::queuedOrderCount;
+            case PRICE -> MarketOverview::price;
+        };
         return Comparator.comparingLong(figure)
+                .thenComparingLong(market -> queuedWh.getOrDefault(market.node().id(), 0L))
                 .reversed()
                 .thenComparing(market -> market.node().id(), IdOrder::compareIds);
     }

@@ -816,7 +816,7 @@ components:
         targetKw: {type: number}
         positionKw: {type: number, description: "Committed flexible flow."}
         exposureKw: {type: number, description: "A feeder's position, or the sum of the children's allowances."}
-        queuedKw: {type: number}
+        queuedKw: {type: number, description: "What queued orders would take in the slot. A lower bound while a shard below is down."}
         curveKw: {type: array, items: {type: number}}
     Money:
       type: object

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
@@ -28,6 +29,7 @@ import org.gridmarket.protocol.v1.ListSettlementResponse;
 import org.gridmarket.protocol.v1.MarketRequest;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.ShardRequest;
+import org.gridmarket.protocol.v1.SumQueuedPowerResponse;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardView;
@@ -76,6 +78,20 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             caller.requireAllDevices();
             var market = query(leader, queries -> queries.findMarket(request.getMarketId()));
             return MarketViewCodec.encode(Statuses.requireFound(market, describeMarket(request)));
+        });
+    }
+
+    @Override
+    public void sumQueuedPower(MarketRequest request, StreamObserver<SumQueuedPowerResponse> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireAllDevices();
+            QueuedPower power = QueuedPower.sum(MovingMarkets.queryEachMarket(
+                    leader.getState(),
+                    (queries, marketId) -> queries.computeQueuedPower(marketId, request.getMarketId())));
+            return SumQueuedPowerResponse.newBuilder()
+                    .putAllImportWatts(power.importWatts())
+                    .putAllExportWatts(power.exportWatts())
+                    .build();
         });
     }
 

@@ -668,6 +668,31 @@ class HttpApiTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    @Order(Integer.MAX_VALUE - 2)
+    void reportsDemandThatFullFeedersTurnAway() throws InterruptedException {
+        for (int powerKw : List.of(3, 7)) {
+            String id = "full-" + powerKw;
+            api.post(
+                    "/v1/markets",
+                    "{'marketId': '" + id + "', 'parentId': 'north', 'importLimitKw': 2, 'exportLimitKw': 2,"
+                            + " 'baseLoad': [{'start': '2030-01-15T17:30:00Z', 'loadKw': 2}]}");
+            api.post(
+                    enrolDevice(id, id) + "/commands",
+                    "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'side': 'buy', 'energyKwh': 30, 'serviceLevel': 'gold',"
+                            + " 'deadline': '2030-01-15T18:00:00Z', 'maxPowerKw': " + powerKw + "}");
+            waitUntil(() -> api.get("/v1/markets/" + id).get("quoting").asBoolean());
+        }
+        assertThat(List.of("full-3", "full-7", "north"))
+                .map(id -> api.get("/v1/markets/" + id)
+                        .at("/slots/1/importFlow/queuedKw")
+                        .asDouble())
+                .containsExactly(3.0, 7.0, 10.0);
+        String search = "/v1/markets?search=full-&sort=loading";
+        waitUntil(() -> api.get(search).findValuesAsText("peakLoadingPercent").equals(List.of("100.0", "100.0")));
+        assertThat(api.get(search).findValuesAsText("marketId")).containsExactly("full-7", "full-3");
+    }
+
     private static double sumMetric(String series) {
         return cluster.getClusterFile().nodes().stream()
                 .flatMap(node ->
