@@ -7,6 +7,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.EARLIEST_START_OFFSE
 import static org.gridmarket.protocol.v1.OrderProto.Command.ENERGY_WH_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.LIMIT_PRICE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.MAX_POWER_WATTS_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.MIN_POWER_WATTS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
@@ -94,6 +95,7 @@ public final class CommandBatchReader {
                 case DEADLINE_OFFSET_MILLIS_FIELD_NUMBER ->
                     terms.deadlineMillis = baseMillis + reader.readSignedField();
                 case MAX_POWER_WATTS_FIELD_NUMBER -> terms.maxPowerWatts = reader.readVarintField();
+                case MIN_POWER_WATTS_FIELD_NUMBER -> terms.minPowerWatts = reader.readVarintField();
                 case SERVICE_LEVEL_FIELD_NUMBER -> terms.serviceLevel = reader.readVarintField();
                 case LIMIT_PRICE_FIELD_NUMBER ->
                     terms.limitPrice = Limits.checkPrice("limit price", reader.readSignedField());
@@ -111,12 +113,14 @@ public final class CommandBatchReader {
         long startMillis;
         long deadlineMillis;
         long maxPowerWatts;
+        long minPowerWatts = OrderTerms.DEVICE_MIN_POWER;
         long serviceLevel;
         int limitPrice = OrderTerms.NO_LIMIT_PRICE;
 
         boolean isEmpty() {
             return (side | energyWh | startMillis | deadlineMillis | maxPowerWatts | serviceLevel) == 0
-                    && limitPrice == OrderTerms.NO_LIMIT_PRICE;
+                    && limitPrice == OrderTerms.NO_LIMIT_PRICE
+                    && minPowerWatts == OrderTerms.DEVICE_MIN_POWER;
         }
 
         OrderTerms toTerms() {
@@ -130,7 +134,8 @@ public final class CommandBatchReader {
                     deadlineMillis,
                     maxPowerWatts,
                     EnumCodec.SERVICE_LEVEL.decode(serviceLevel),
-                    limitPrice);
+                    limitPrice,
+                    minPowerWatts);
         }
     }
 }

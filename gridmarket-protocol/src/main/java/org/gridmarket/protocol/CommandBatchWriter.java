@@ -7,6 +7,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.EARLIEST_START_OFFSE
 import static org.gridmarket.protocol.v1.OrderProto.Command.ENERGY_WH_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.LIMIT_PRICE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.MAX_POWER_WATTS_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.MIN_POWER_WATTS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
@@ -68,6 +69,9 @@ public final class CommandBatchWriter {
         writer.writeSignedField(DEADLINE_OFFSET_MILLIS_FIELD_NUMBER, terms.deadlineMillis() - baseMillis);
         writer.writeVarintField(MAX_POWER_WATTS_FIELD_NUMBER, terms.maxPowerWatts());
         writer.writeVarintField(SERVICE_LEVEL_FIELD_NUMBER, EnumCodec.SERVICE_LEVEL.encode(terms.serviceLevel()));
+        if (terms.hasMinPower()) {
+            writer.writePresentVarintField(MIN_POWER_WATTS_FIELD_NUMBER, terms.minPowerWatts());
+        }
         if (terms.hasLimitPrice()) {
             writer.writeSignedField(LIMIT_PRICE_FIELD_NUMBER, terms.limitPrice());
         }

@@ -84,6 +84,9 @@ public final class DeviceViewCodec {
                 .setDeadlineMillis(terms.deadlineMillis())
                 .setMaxPowerWatts(terms.maxPowerWatts())
                 .setServiceLevelValue(EnumCodec.SERVICE_LEVEL.encode(terms.serviceLevel()));
+        if (terms.hasMinPower()) {
+            message.setMinPowerWatts(terms.minPowerWatts());
+        }
         if (terms.hasLimitPrice()) {
             message.setLimitPrice(terms.limitPrice());
         }
@@ -98,7 +101,8 @@ public final class DeviceViewCodec {
                 terms.getDeadlineMillis(),
                 terms.getMaxPowerWatts(),
                 EnumCodec.SERVICE_LEVEL.decode(terms.getServiceLevelValue()),
-                terms.hasLimitPrice() ? terms.getLimitPrice() : OrderTerms.NO_LIMIT_PRICE);
+                terms.hasLimitPrice() ? terms.getLimitPrice() : OrderTerms.NO_LIMIT_PRICE,
+                terms.hasMinPowerWatts() ? terms.getMinPowerWatts() : OrderTerms.DEVICE_MIN_POWER);
     }
 
     private static ViewProto.Fill encodeFill(DeviceDetail.Fill fill) {

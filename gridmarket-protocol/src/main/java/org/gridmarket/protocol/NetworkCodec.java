@@ -2,6 +2,7 @@ package org.gridmarket.protocol;
 
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,14 @@ public final class NetworkCodec {
     }
 
     public static OperationProto.Device encode(Device device) {
-        return OperationProto.Device.newBuilder()
+        OperationProto.Device.Builder message = OperationProto.Device.newBuilder()
                 .setId(device.id())
                 .setHomeId(device.homeId())
                 .setFeederId(device.feederId())
                 .setKindValue(EnumCodec.DEVICE_KIND.encode(device.kind()))
                 .setMaxImportWatts(device.maxImportWatts())
-                .setMaxExportWatts(device.maxExportWatts())
-                .build();
+                .setMaxExportWatts(device.maxExportWatts());
+        return (device.hasDefaultMinPower() ? message : message.setMinPowerWatts(device.minPowerWatts())).build();
     }
 
     public static OperationProto.MarketParameters encode(MarketParameters parameters) {
@@ -47,13 +48,15 @@ public final class NetworkCodec {
     }
 
     public static Device decode(OperationProto.Device device) {
+        DeviceKind kind = EnumCodec.DEVICE_KIND.decode(device.getKindValue());
         return new Device(
                 device.getId(),
                 device.getHomeId(),
                 device.getFeederId(),
-                EnumCodec.DEVICE_KIND.decode(device.getKindValue()),
+                kind,
                 device.getMaxImportWatts(),
-                device.getMaxExportWatts());
+                device.getMaxExportWatts(),
+                device.hasMinPowerWatts() ? device.getMinPowerWatts() : kind.getDefaultMinPowerWatts());
     }
 
     public static MarketParameters decode(OperationProto.MarketParameters parameters) {

@@ -14,6 +14,7 @@ final class PackedCommand {
     private static final int HAS_START = 1 << 6;
     private static final int HAS_LIMIT_PRICE = 1 << 7;
     private static final int HAS_QUOTE = 1 << 8;
+    private static final int HAS_MIN_POWER = 1 << 9;
 
     private PackedCommand() {}
 
@@ -36,6 +37,9 @@ final class PackedCommand {
         }
         if ((flags & HAS_LIMIT_PRICE) != 0) {
             writer.writeSigned(terms.limitPrice());
+        }
+        if ((flags & HAS_MIN_POWER) != 0) {
+            writer.writeSigned(terms.minPowerWatts());
         }
     }
 
@@ -64,7 +68,8 @@ final class PackedCommand {
                 | (EnumCodec.SIDE.encode(terms.side()) << SIDE_SHIFT)
                 | (EnumCodec.SERVICE_LEVEL.encode(terms.serviceLevel()) << LEVEL_SHIFT)
                 | (terms.earliestStartMillis() != 0 ? HAS_START : 0)
-                | (terms.hasLimitPrice() ? HAS_LIMIT_PRICE : 0);
+                | (terms.hasLimitPrice() ? HAS_LIMIT_PRICE : 0)
+                | (terms.hasMinPower() ? HAS_MIN_POWER : 0);
     }
 
     private static OrderTerms readTerms(WireReader reader, long flags, long originMillis) {
@@ -73,8 +78,10 @@ final class PackedCommand {
         long deadlineMillis = originMillis + TimeSpans.decode(reader.readSigned());
         long startMillis = (flags & HAS_START) != 0 ? originMillis + TimeSpans.decode(reader.readSigned()) : 0;
         int limitPrice = (flags & HAS_LIMIT_PRICE) != 0 ? (int) reader.readSigned() : OrderTerms.NO_LIMIT_PRICE;
+        long minPowerWatts = (flags & HAS_MIN_POWER) != 0 ? reader.readSigned() : OrderTerms.DEVICE_MIN_POWER;
         Side side = EnumCodec.SIDE.decode((flags >> SIDE_SHIFT) & ENUM_MASK);
         ServiceLevel level = EnumCodec.SERVICE_LEVEL.decode((flags >> LEVEL_SHIFT) & ENUM_MASK);
-        return new OrderTerms(side, energyWh, startMillis, deadlineMillis, maxPowerWatts, level, limitPrice);
+        return new OrderTerms(
+                side, energyWh, startMillis, deadlineMillis, maxPowerWatts, level, limitPrice, minPowerWatts);
     }
 }

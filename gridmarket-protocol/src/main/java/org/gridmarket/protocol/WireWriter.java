@@ -99,6 +99,12 @@ final class WireWriter {
         writeVarint(CodedOutputStream.encodeZigZag64(value));
     }
 
+    /** Writes an optional field, whose zero differs from its absence. */
+    void writePresentVarintField(int field, long value) {
+        writeTag(field, WireReader.VARINT);
+        writeVarint(value);
+    }
+
     private void writeTag(int field, int wireType) {
         writeVarint((field << 3) | wireType);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -25,6 +26,8 @@ final class DevicesFile {
     static final String NAME = "devices.csv";
     private static final List<String> COLUMNS =
             List.of("device_id", "home_id", "feeder_id", "kind", "max_import_kw", "max_export_kw");
+
+    private static final String MIN_POWER_COLUMN = "min_power_kw";
 
     private DevicesFile() {}
 
@@ -76,10 +79,15 @@ final class DevicesFile {
     }
 
     static long write(Path directory, Scenario scenario) {
-        try (CsvOutput output = new CsvOutput(directory.resolve(NAME), COLUMNS)) {
+        try (CsvOutput output = new CsvOutput(
+                directory.resolve(NAME),
+                Stream.concat(COLUMNS.stream(), Stream.of(MIN_POWER_COLUMN)).toList())) {
             scenario.forEachDevice(device -> {
                 output.addText(device.id()).addText(device.homeId()).addText(device.feederId());
                 output.addEnum(device.kind()).addKilo(device.maxImportWatts()).addKilo(device.maxExportWatts());
+                if (!device.hasDefaultMinPower()) {
+                    output.addKilo(device.minPowerWatts());
+                }
                 output.endRow();
             });
             return output.getRowCount();
@@ -108,13 +116,17 @@ final class DevicesFile {
     }
 
     private static Device parseDevice(CsvTable row, NetworkFile network) {
+        DeviceKind kind = row.getEnum("kind", DeviceKind.values());
         return new Device(
                 row.getId("device_id"),
                 row.getId("home_id"),
                 network.readNodeId(
                         row, "feeder_id", node -> node.kind() == NodeKind.FEEDER, "the node is not a feeder"),
-                row.getEnum("kind", DeviceKind.values()),
+                kind,
                 row.getKilo("max_import_kw", 0, Limits.MAX_DEVICE_WATTS),
-                row.getKilo("max_export_kw", 0, Limits.MAX_DEVICE_WATTS));
+                row.getKilo("max_export_kw", 0, Limits.MAX_DEVICE_WATTS),
+                row.isEmpty(MIN_POWER_COLUMN)
+                        ? kind.getDefaultMinPowerWatts()
+                        : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS));
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
@@ -39,6 +40,7 @@ final class OrdersFile implements Cursor<OrderRow> {
             "service_level",
             "limit_price_per_mwh");
 
+    private static final String MIN_POWER_COLUMN = "min_power_kw";
     private static final int BATCH_ROW_COUNT = 512;
     private static final int MAX_PENDING_BATCHES = 16;
 
@@ -69,7 +71,9 @@ final class OrdersFile implements Cursor<OrderRow> {
     }
 
     static long write(Path file, Cursor<OrderRow> rows) {
-        try (CsvOutput output = new CsvOutput(file, COLUMNS)) {
+        try (CsvOutput output = new CsvOutput(
+                file,
+                Stream.concat(COLUMNS.stream(), Stream.of(MIN_POWER_COLUMN)).toList())) {
             rows.forEachRemaining(row -> writeRow(output, row));
             return output.getRowCount();
         }
@@ -166,20 +170,26 @@ final class OrdersFile implements Cursor<OrderRow> {
         int limitPrice = row.isEmpty("limit_price_per_mwh")
                 ? OrderTerms.NO_LIMIT_PRICE
                 : (int) row.getNumber("limit_price_per_mwh", side::toLimitPrice);
+        long minWatts = row.isEmpty(MIN_POWER_COLUMN)
+                ? OrderTerms.DEVICE_MIN_POWER
+                : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS);
         try {
-            return new OrderTerms(side, energyWh, startMillis, deadlineMillis, powerWatts, level, limitPrice);
+            return new OrderTerms(side, energyWh, startMillis, deadlineMillis, powerWatts, level, limitPrice, minWatts);
         } catch (InvalidInputException exception) {
-            refusalHandler.accept(
-                    row.describeField(findRefusedColumn(energyWh, powerWatts)) + ": " + exception.getMessage());
+            refusalHandler.accept(row.describeField(findRefusedColumn(energyWh, powerWatts, minWatts)) + ": "
+                    + exception.getMessage());
             return null;
         }
     }
 
-    private static String findRefusedColumn(long energyWh, long powerWatts) {
+    private static String findRefusedColumn(long energyWh, long powerWatts, long minWatts) {
         if (energyWh < 1 || energyWh > Limits.MAX_ORDER_WH) {
             return "energy_kwh";
         }
-        return powerWatts < 1 || powerWatts > Limits.MAX_DEVICE_WATTS ? "max_power_kw" : "deadline";
+        if (powerWatts < 1 || powerWatts > Limits.MAX_DEVICE_WATTS) {
+            return "max_power_kw";
+        }
+        return minWatts > powerWatts ? MIN_POWER_COLUMN : "deadline";
     }
 
     private static void writeRow(CsvOutput output, OrderRow row) {
@@ -192,6 +202,11 @@ final class OrdersFile implements Cursor<OrderRow> {
             output.addKilo(terms.maxPowerWatts()).addEnum(terms.serviceLevel());
             if (terms.hasLimitPrice()) {
                 output.addPrice(terms.limitPrice());
+            } else {
+                output.addText("");
+            }
+            if (terms.hasMinPower()) {
+                output.addKilo(terms.minPowerWatts());
             }
         }
         output.endRow();

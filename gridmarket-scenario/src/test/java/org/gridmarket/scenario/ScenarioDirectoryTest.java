@@ -86,6 +86,34 @@ class ScenarioDirectoryTest {
     }
 
     @Test
+    void keepsMinimumPowersThroughARewrite() {
+        writeFile(directory, "devices.csv", """
+                device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power_kw
+                d1,h1,f1,ev,7,0,0
+                d2,h2,f1,ev,7,0,
+                """);
+        writeFile(directory, "orders.csv", ORDERS.strip() + """
+                ,min_power_kw
+                2027-01-12T17:00:00Z,place,d1,o1,buy,3,,2027-01-12T18:30:00Z,7,gold,,2
+                """);
+
+        ScenarioWriter.write(Scenario.open(directory), directory);
+
+        Scenario scenario = Scenario.open(directory);
+        List<Operation> operations = new ArrayList<>();
+        scenario.forEachSetupOperation(operations::add);
+        assertThat(operations)
+                .contains(new Operation.EnrolDevices(
+                        "f1",
+                        List.of(
+                                new Device("d1", "h1", "f1", DeviceKind.EV, 7000, 0, 0),
+                                new Device("d2", "h2", "f1", DeviceKind.EV, 7000, 0, 1380))));
+        assertThat(readAll(scenario.openOrders(refusal -> {})))
+                .map(row -> row.terms().minPowerWatts())
+                .containsExactly(2000L);
+    }
+
+    @Test
     void sortsTheTimelineAndSkipsRowsThatNoMarketAccepts() {
         writeFile(directory, "orders.csv", ORDERS + """
                 2027-01-12T17:30:00Z,cancel,d1,o1

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.network.DeviceKind;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -58,10 +59,17 @@ public final class DeviceCommand {
                 description = "The export rating (default: 0).")
         private String exportKw;
 
+        @Option(
+                names = "--min-power-kw",
+                paramLabel = "KW",
+                description = "The lowest power of a fill (default: 1.38 for a vehicle, otherwise 0).")
+        private @Nullable String minPowerKw;
+
         @Override
         boolean execute(ApiClient api) {
             Map<String, Object> device = ApiClient.collectFields("deviceId", deviceId, "homeId", homeId, "kind", kind);
-            device.putAll(Map.of("maxImportKw", importKw, "maxExportKw", exportKw));
+            device.putAll(ApiClient.collectFields(
+                    "maxImportKw", importKw, "maxExportKw", exportKw, "minPowerKw", minPowerKw));
             return printResponse(api.call(
                     "POST", ApiClient.formatPath("markets", feederId, "devices"), Map.of("devices", List.of(device))));
         }

@@ -73,6 +73,12 @@ public final class OrderCommand {
                 description = "The power limit (default: the device's rating).")
         private @Nullable String maxPowerKw;
 
+        @Option(
+                names = "--min-power-kw",
+                paramLabel = "KW",
+                description = "The lowest power of a fill (default: the device's).")
+        private @Nullable String minPowerKw;
+
         @Option(names = "--service-level", paramLabel = "LEVEL", description = "gold, silver (default) or bronze.")
         private @Nullable ServiceLevel serviceLevel;
 
@@ -85,7 +91,8 @@ public final class OrderCommand {
             Map<String, Object> fields = new LinkedHashMap<>(defaults);
             fields.putAll(ApiClient.collectFields(
                     "earliestStart", start, "deadline", Times.expandAfter(deadline, start, api)));
-            fields.putAll(ApiClient.collectFields("energyKwh", energyKwh, "maxPowerKw", maxPowerKw));
+            fields.putAll(ApiClient.collectFields(
+                    "energyKwh", energyKwh, "maxPowerKw", maxPowerKw, "minPowerKw", minPowerKw));
             fields.putAll(ApiClient.collectFields("serviceLevel", serviceLevel, "limitPricePerMwh", limitPrice));
             return fields;
         }
@@ -110,7 +117,14 @@ public final class OrderCommand {
     @Command(name = "amend", description = "Changes the given terms of a live order, and keeps the others.")
     static final class Amend extends Submission {
         private static final Set<String> TERM_NAMES = Set.of(
-                "side", "energyKwh", "earliestStart", "deadline", "maxPowerKw", "serviceLevel", "limitPricePerMwh");
+                "side",
+                "energyKwh",
+                "earliestStart",
+                "deadline",
+                "maxPowerKw",
+                "minPowerKw",
+                "serviceLevel",
+                "limitPricePerMwh");
 
         @Mixin
         private Terms terms;

@@ -15,7 +15,8 @@ record DeviceJson(
         String feederId,
         DeviceKind kind,
         BigDecimal maxImportKw,
-        BigDecimal maxExportKw) {
+        BigDecimal maxExportKw,
+        BigDecimal minPowerKw) {
     static DeviceJson of(Device device) {
         return new DeviceJson(
                 device.id(),
@@ -23,7 +24,8 @@ record DeviceJson(
                 device.feederId(),
                 device.kind(),
                 Units.toKilo(device.maxImportWatts()),
-                Units.toKilo(device.maxExportWatts()));
+                Units.toKilo(device.maxExportWatts()),
+                Units.toKilo(device.minPowerWatts()));
     }
 
     /** A device with its sequence numbers and live orders. */

@@ -21,6 +21,7 @@ record OrderJson(
         @Nullable Instant earliestStart,
         Instant deadline,
         BigDecimal maxPowerKw,
+        @Nullable BigDecimal minPowerKw,
         ServiceLevel serviceLevel,
         @Nullable BigDecimal limitPricePerMwh,
         List<Fill> schedule) {
@@ -36,6 +37,7 @@ record OrderJson(
                 terms.earliestStartMillis() == 0 ? null : Instant.ofEpochMilli(terms.earliestStartMillis()),
                 Instant.ofEpochMilli(terms.deadlineMillis()),
                 Units.toKilo(terms.maxPowerWatts()),
+                terms.hasMinPower() ? Units.toKilo(terms.minPowerWatts()) : null,
                 terms.serviceLevel(),
                 terms.hasLimitPrice() ? Units.toPoundsPerMwh(terms.limitPrice()) : null,
                 order.schedule().stream().map(Fill::of).toList());

@@ -37,6 +37,7 @@ final class RequestBodies {
                 "earliestStart",
                 "deadline",
                 "maxPowerKw",
+                "minPowerKw",
                 "serviceLevel",
                 "limitPricePerMwh",
                 "quoteVersion");
@@ -114,13 +115,15 @@ final class RequestBodies {
         Field deadline = body.get("deadline");
         long deadlineMillis = deadline.asTimeMillis();
         long maxWatts = readWatts(body.get("maxPowerKw"), 1, Limits.MAX_DEVICE_WATTS);
+        Field minPower = body.get("minPowerKw");
+        long minWatts = minPower.isPresent() ? readWatts(minPower, 0, maxWatts) : OrderTerms.DEVICE_MIN_POWER;
         ServiceLevel level = body.get("serviceLevel").asEnum(ServiceLevel.class);
         Field price = body.get("limitPricePerMwh");
         int limitPrice = price.isPresent()
                 ? price.validate(() -> side.toLimitPrice(price.asDecimal()))
                 : OrderTerms.NO_LIMIT_PRICE;
-        return deadline.validate(
-                () -> new OrderTerms(side, energyWh, startMillis, deadlineMillis, maxWatts, level, limitPrice));
+        return deadline.validate(() ->
+                new OrderTerms(side, energyWh, startMillis, deadlineMillis, maxWatts, level, limitPrice, minWatts));
     }
 
     private static SlotSupply readSlotSupply(Field slot) {
@@ -137,14 +140,19 @@ final class RequestBodies {
     }
 
     private static Device readDevice(String feederId, Field device) {
-        device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw");
+        device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw", "minPowerKw");
+        DeviceKind kind = device.get("kind").asEnum(DeviceKind.class);
+        Field minPower = device.get("minPowerKw");
         return new Device(
                 device.get("deviceId").asId(),
                 device.get("homeId").asId(),
                 feederId,
-                device.get("kind").asEnum(DeviceKind.class),
+                kind,
                 readWatts(device.get("maxImportKw"), 0, Limits.MAX_DEVICE_WATTS),
-                readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS));
+                readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS),
+                minPower.isPresent()
+                        ? readWatts(minPower, 0, Limits.MAX_DEVICE_WATTS)
+                        : kind.getDefaultMinPowerWatts());
     }
 
     private static long readWatts(Field kilowatts, long minimumWatts, long maximumWatts) {

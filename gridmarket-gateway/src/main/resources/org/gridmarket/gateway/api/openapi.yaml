@@ -551,6 +551,7 @@ components:
         earliestStart: {type: string, format: date-time, description: "Default: now."}
         deadline: {type: string, format: date-time, description: "Required to place or amend."}
         maxPowerKw: {type: number, description: "Required to place or amend."}
+        minPowerKw: {type: number, description: "The lowest power of a fill. By default the device's, or maxPowerKw if that is lower."}
         serviceLevel: {$ref: "#/components/schemas/ServiceLevel", description: "Required to place or amend."}
         limitPricePerMwh: {type: number, description: "The worst acceptable price. Default: none."}
         quoteVersion: {type: integer, format: int64, description: "Fill whole at this quote or be refused."}
@@ -628,6 +629,7 @@ components:
         kind: {$ref: "#/components/schemas/DeviceKind"}
         maxImportKw: {type: number}
         maxExportKw: {type: number}
+        minPowerKw: {type: number, description: "The lowest power of a fill. By default 1.38 for a vehicle, and otherwise 0."}
     Device:
       type: object
       allOf: [{$ref: "#/components/schemas/NewDevice"}]
@@ -671,6 +673,7 @@ components:
         earliestStart: {type: string, format: date-time}
         deadline: {type: string, format: date-time}
         maxPowerKw: {type: number}
+        minPowerKw: {type: number}
         serviceLevel: {$ref: "#/components/schemas/ServiceLevel"}
         limitPricePerMwh: {type: number}
         schedule: {type: array, items: {$ref: "#/components/schemas/Fill"}}

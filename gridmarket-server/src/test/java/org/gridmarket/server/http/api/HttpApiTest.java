@@ -420,6 +420,24 @@ class HttpApiTest {
     }
 
     @Test
+    void fillsAtLeastTheMinimumPower() throws InterruptedException {
+        String device = enrolDevice("minimum", "north-1");
+        assertThat(List.of("/v1/devices/ev-1", device))
+                .map(path -> api.get(path).get("minPowerKw").asDouble())
+                .containsExactly(1.38, 0.0);
+        String command =
+                "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'side': 'buy', 'energyKwh': 1, 'minPowerKw': 4, "
+                        + TERMS + "}";
+        JsonNode decision = api.post(device + "/commands", command);
+        assertThat(api.post(device + "/commands", command)).isEqualTo(decision);
+        waitUntilFilled(device);
+
+        JsonNode order = api.get(device).at("/orders/0");
+        assertThat(order.get("minPowerKw").asDouble()).isEqualTo(4);
+        assertThat(order.findValues("powerKw")).isNotEmpty().allMatch(power -> power.asDouble() >= 4);
+    }
+
+    @Test
     void streamsEventsAfterLastEventId() {
         String device = enrolDevice("streamed", "north-1");
         api.post(device + "/commands", formatCancel(1));
@@ -679,7 +697,8 @@ class HttpApiTest {
                             + " 'baseLoad': [{'start': '2030-01-15T17:30:00Z', 'loadKw': 2}]}");
             api.post(
                     enrolDevice(id, id) + "/commands",
-                    "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'side': 'buy', 'energyKwh': 30, 'serviceLevel': 'gold',"
+                    "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'side': 'buy', 'serviceLevel': 'gold',"
+                            + " 'energyKwh': " + 10 * powerKw + ","
                             + " 'deadline': '2030-01-15T18:00:00Z', 'maxPowerKw': " + powerKw + "}");
             waitUntil(() -> api.get("/v1/markets/" + id).get("quoting").asBoolean());
         }
@@ -717,7 +736,7 @@ class HttpApiTest {
     }
 
     private static String formatEnrolment(String deviceId) {
-        return "{'devices': [{'deviceId': '%s', 'homeId': '%s', 'kind': 'ev', 'maxImportKw': 7, 'maxExportKw': 7}]}"
+        return "{'devices': [{'deviceId': '%s', 'homeId': '%s', 'kind': 'ev', 'maxImportKw': 7, 'maxExportKw': 7, 'minPowerKw': 0}]}"
                 .formatted(deviceId, deviceId);
     }
 
