@@ -83,7 +83,7 @@ public final class ShardHost implements AutoCloseable {
                 clockExchange,
                 time,
                 new CpuMeter(system::getProcessCpuTime, coreCount, System.nanoTime()),
-                new StandbyPolicy(StandbyPolicy.MAX_CPU_PERCENT, coreCount, System.nanoTime()),
+                new StandbyPolicy(StandbyPolicy.readMaxCpuPercent(), coreCount, System.nanoTime()),
                 scheduler,
                 observer,
                 rulesVersion);

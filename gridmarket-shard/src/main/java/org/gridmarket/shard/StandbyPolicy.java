@@ -9,9 +9,6 @@ import org.gridmarket.replication.SystemProperties;
 final class StandbyPolicy {
     private static final String PREFIX = "gridmarket.standby.";
 
-    /** At 0 a standby executes only when its group needs it, and at 100 always; journal/standby-replica.md compares them. */
-    static final long MAX_CPU_PERCENT = readProperty("maxCpuPercent", 100, 0, 100);
-
     /** About 30 s of entries under load, which is also the interval between a follower's snapshots. */
     static final long MAX_DEFERRED_ENTRIES = readProperty("maxDeferredEntries", 1000, 1, 50_000);
 
@@ -37,6 +34,11 @@ final class StandbyPolicy {
         this.standbyCpu = new CpuMeter(standbyNanos::sum, coreCount, nowNanos);
         this.otherApplyCpu = new CpuMeter(otherApplyNanos::sum, coreCount, nowNanos);
         this.restoreTimeNanos = nowNanos;
+    }
+
+    /** At 0 a standby executes only when its group needs it, and at 100 always; journal/standby-replica.md compares them. */
+    static long readMaxCpuPercent() {
+        return readProperty("maxCpuPercent", 100, 0, 100);
     }
 
     void recordApply(boolean isStandby, long cpuNanos) {
