@@ -15,6 +15,6 @@ public enum ReliefStep {
     SELL,
     /** Fills the queued orders from the allowance that comes with the request, and returns the rest. */
     BUY,
-    /** Curtails the relief that no order bought, and ends the round. */
+    /** Ends the round. Relief that no order bought stays firm, at the cost of the binding market's rent account. */
     CLOSE
 }

@@ -27,6 +27,9 @@ import org.gridmarket.core.time.Horizon;
  * limit of the feeder or of an ancestor. Only an order whose window covers the rest of the slot takes part.
  */
 final class ReliefQuoter {
+    /** The budget units for an order's schedule, home and rank. Each slot of its window costs one more. */
+    private static final int LOADED_ORDER_COST = 16;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -177,23 +180,27 @@ final class ReliefQuoter {
         if (rows.isEmpty()) {
             return selectedOrders;
         }
+        BitSet[] slotsByDirection = {new BitSet(), new BitSet()};
+        rows.stream()
+                .forEach(row ->
+                        slotsByDirection[
+                                Horizon.toDirection(opposite ? Horizon.toOppositeRow(row) : row)
+                                        .getIndex()].set(Horizon.toSlot(row)));
+        int cost = orders.getRowCount();
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isQueued(order) && hasRowInWindow(order, rows, opposite)) {
-                selectedOrders.add(order);
+            BitSet slots = slotsByDirection[orders.getDirection(order).getIndex()];
+            if (orders.isQueued(order) && !slots.isEmpty()) {
+                int firstSlot = book.getFirstSlot(order);
+                int endSlot = book.getEndSlot(order);
+                if (slots.previousSetBit(endSlot - 1) >= firstSlot) {
+                    selectedOrders.add(order);
+                    cost += LOADED_ORDER_COST + endSlot - firstSlot;
+                }
             }
         }
         book.workspace.reliefBudget.startScan(Urgency.PROMPT);
-        book.workspace.reliefBudget.consume(orders.getRowCount() + selectedOrders.size() * rows.cardinality());
+        book.workspace.reliefBudget.consume(cost);
         return selectedOrders;
-    }
-
-    private boolean hasRowInWindow(int order, BitSet rows, boolean opposite) {
-        int endRow = book.getEndSlot(order) * Horizon.ROWS_PER_SLOT;
-        int row = rows.nextSetBit(book.getFirstSlot(order) * Horizon.ROWS_PER_SLOT);
-        while (row >= 0 && row < endRow && (Horizon.toDirection(row) == orders.getDirection(order)) == opposite) {
-            row = rows.nextSetBit(row + 1);
-        }
-        return row >= 0 && row < endRow;
     }
 
     /** Must precede the methods below for each order. */
@@ -216,7 +223,7 @@ final class ReliefQuoter {
     }
 
     /** Returns the power of the order's fill over the rest of the slot of {@code row}. */
-    int getHeldWatts(int row) {
+    private int getHeldWatts(int row) {
         return book.workspace.schedule.getReliefWatts(
                 horizon.getEndSecond(Horizon.toSlot(row)) - getRemainingSeconds(row));
     }

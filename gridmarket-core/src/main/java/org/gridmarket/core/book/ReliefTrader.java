@@ -2,7 +2,6 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -20,32 +19,22 @@ import org.gridmarket.core.time.Horizon;
 
 /** Executes relief steps on a feeder's orders: sellers by ask, and buyers by rank. */
 final class ReliefTrader implements ReliefExecutor {
-    /** A fill of the open round, which is curtailed if no order buys its relief. */
-    private record Sale(int device, String orderId, long rowId, long watts) {}
-
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
     private final Boundary boundary;
     private final Trader trader;
     private final Matcher matcher;
-    private final OrderCloser closer;
     private final ReliefQuoter quoter;
     private final Runnable requestCurves;
-    private List<Sale> sales = new ArrayList<>();
+    /** Whether the open round has filled an order here. */
+    private boolean hasTraded;
 
     /** @param requestCurves makes the next tick rebuild the feeder's curves */
-    ReliefTrader(
-            Book book,
-            Trader trader,
-            Matcher matcher,
-            OrderCloser closer,
-            ReliefQuoter quoter,
-            Runnable requestCurves) {
+    ReliefTrader(Book book, Trader trader, Matcher matcher, ReliefQuoter quoter, Runnable requestCurves) {
         this.matcher = matcher;
         this.book = book;
         this.trader = trader;
-        this.closer = closer;
         this.quoter = quoter;
         this.requestCurves = requestCurves;
         orders = book.orders;
@@ -74,11 +63,7 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     @Override
-    public void startStep(ReliefCall request) {
-        if (request.step() == ReliefStep.SELL) {
-            sales.clear();
-        }
-    }
+    public void startStep(ReliefCall request) {}
 
     @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
@@ -89,13 +74,14 @@ final class ReliefTrader implements ReliefExecutor {
             case ASK, SELL -> execution.serveSellers();
             case BUY -> {
                 execution.serveBuyers(true);
-                // If the bids have changed since they were counted, any queued order is better than a curtailment.
+                // If the bids have changed since they were counted, any queued order is better than unsold relief.
                 execution.serveBuyers(false);
             }
             case CLOSE -> {
-                execution.curtailSales();
-                sales.clear();
-                quoter.discardQuotes();
+                if (hasTraded) {
+                    quoter.discardQuotes();
+                }
+                hasTraded = false;
             }
         }
         return execution.listExecutedLots();
@@ -196,45 +182,15 @@ final class ReliefTrader implements ReliefExecutor {
         }
 
         private void fillOrder(int order, ReliefLot lot, long watts) {
-            tradeLot(order, lot, watts);
+            trader.tradeRelief(order, getRow(lot), (int) watts, lot, request.depth());
+            hasTraded = true;
+            requestCurves.run();
             if (selling) {
-                sales.add(new Sale(orders.getDevice(order), orders.getId(order), lot.rowId(), watts));
                 quoter.setExcessWatts(getRow(lot), quoter.getExcessWatts(getRow(lot)) - watts);
                 // The response shifts the reported curve, which is only an estimate where the capacity caps it.
                 int slot = Horizon.toSlot(getRow(lot));
                 book.queueChanges[Horizon.toDirection(getRow(lot)).getIndex()].record(slot, slot + 1, 0);
             }
-        }
-
-        /** Curtails the dearest sales first. */
-        void curtailSales() {
-            for (int index = 0; index < lots.size(); index++) {
-                for (int saleIndex = sales.size() - 1; saleIndex >= 0; saleIndex--) {
-                    if (sales.get(saleIndex).rowId() == lots.get(index).rowId()) {
-                        curtailSale(sales.get(saleIndex), index);
-                    }
-                }
-            }
-        }
-
-        private void curtailSale(Sale sale, int index) {
-            int order = orders.find(sale.device(), sale.orderId());
-            if (order != OrderTable.NONE) {
-                ReliefLot lot = lots.get(index);
-                trader.begin(order);
-                long watts = Math.min(remainingWatts[index], Math.min(sale.watts(), quoter.getHeldWatts(getRow(lot))));
-                remainingWatts[index] -= watts;
-                if (watts > 0) {
-                    tradeLot(order, lot, -watts);
-                }
-                trader.commitAndEmitChanges(order, EventType.CURTAILED);
-                closer.closeIfReleased(order);
-            }
-        }
-
-        private void tradeLot(int order, ReliefLot lot, long watts) {
-            trader.tradeRelief(order, getRow(lot), (int) watts, lot, request.depth());
-            requestCurves.run();
         }
 
         List<ReliefLot> listExecutedLots() {
@@ -247,13 +203,6 @@ final class ReliefTrader implements ReliefExecutor {
 
     void transfer(Codec codec) {
         quoter.transfer(codec);
-        sales = codec.transferList(
-                sales,
-                new Sale(0, "", 0, 0),
-                sale -> new Sale(
-                        codec.transfer(sale.device()),
-                        codec.transfer(sale.orderId()),
-                        codec.transfer(sale.rowId()),
-                        codec.transfer(sale.watts())));
+        hasTraded = codec.transfer(hasTraded);
     }
 }

@@ -168,7 +168,7 @@ final class Trader {
     }
 
     /**
-     * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}, or curtails them if negative.
+     * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}.
      * The lot's other side cancels the flow, so the trade moves no price. The caller checks the headroom.
      *
      * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
@@ -181,8 +181,7 @@ final class Trader {
         int energyWh = computeChangeWh(fill, newWatts);
         int importWh = orders.getDirection(order).getSign() * energyWh;
         long value = (long) importWh * Horizon.toDirection(congestedRow).getSign() * lot.cost();
-        long amount =
-                watts > 0 ? Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh) : value;
+        long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
         long energyAmount = (long) importWh * lot.energyPrice();
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
@@ -190,8 +189,7 @@ final class Trader {
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh, true);
-        updateFill(
-                order, slot, fill, newWatts, watts > 0 ? FillKind.FILL : FillKind.CURTAILMENT, amount, amount - value);
+        updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
 

@@ -11,7 +11,7 @@ public final class Workspace {
     // Lower budgets leave freed headroom idle in a herd; see journal/queue-scans.md.
     private static final int CURVE_UNITS_PER_MARKET_AND_SECOND = 200;
     private static final int QUEUE_UNITS_PER_MARKET_AND_SECOND = 320;
-    private static final int RELIEF_UNITS_PER_MARKET_AND_SECOND = 320;
+    private static final int RELIEF_UNITS_PER_MARKET_AND_SECOND = 100;
 
     final BookOutput output;
     final EventBuffer event;

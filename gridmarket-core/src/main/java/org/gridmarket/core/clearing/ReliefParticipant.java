@@ -13,7 +13,6 @@ import org.gridmarket.core.state.Codec;
 final class ReliefParticipant {
     private final Child child;
     private List<ReliefLot> bidLots = List.of();
-    private List<ReliefLot> soldLots = List.of();
     private boolean requested;
 
     ReliefParticipant(Child child) {
@@ -34,26 +33,20 @@ final class ReliefParticipant {
         return requested && getResponse().sequence() != getRequest().sequence();
     }
 
-    /** Ends the step, and returns what the child executed. Without a response, only a purchase is assumed to be complete. */
+    /** Ends the step, and returns what the child executed, or nothing without a response. */
     List<ReliefLot> takeResult() {
         if (!requested) {
             return List.of();
         }
         ReliefStep step = getRequest().step();
-        List<ReliefLot> assumedLots = step == ReliefStep.BUY ? getRequest().lots() : List.of();
-        List<ReliefLot> lots = isAwaited() ? assumedLots : getResponse().lots();
+        List<ReliefLot> lots = isAwaited() ? List.of() : getResponse().lots();
         bidLots = step == ReliefStep.BID ? lots : bidLots;
-        soldLots = step == ReliefStep.SELL ? lots : soldLots;
         requested = false;
         return lots;
     }
 
     ReliefShare getBidShare(ReliefLot lot) {
         return new ReliefShare(child, ReliefLot.findWatts(bidLots, lot.rowId()), 0);
-    }
-
-    ReliefShare getSoldShare(ReliefLot lot) {
-        return new ReliefShare(child, ReliefLot.findWatts(soldLots, lot.rowId()), 0);
     }
 
     private ReliefCall getRequest() {
@@ -66,7 +59,6 @@ final class ReliefParticipant {
 
     void transfer(Codec codec) {
         bidLots = ReliefLot.transferLots(codec, bidLots);
-        soldLots = ReliefLot.transferLots(codec, soldLots);
         requested = codec.transfer(requested);
     }
 }

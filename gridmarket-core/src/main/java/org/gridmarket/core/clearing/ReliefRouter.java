@@ -135,7 +135,7 @@ final class ReliefRouter implements ReliefExecutor {
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
-            if (row >= 0 && (boundary.allowsRelief(row) || request.step() == ReliefStep.CLOSE)) {
+            if (row >= 0 && boundary.allowsRelief(row)) {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }
@@ -192,8 +192,7 @@ final class ReliefRouter implements ReliefExecutor {
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
             case ASK, SELL -> quotes.listSellers(lot);
             case BUY -> ReliefShare.sortShares(participants.map(participant -> participant.getBidShare(lot)));
-            case CLOSE ->
-                participants.map(participant -> participant.getSoldShare(lot)).toList();
+            case CLOSE -> List.of();
         };
     }
 

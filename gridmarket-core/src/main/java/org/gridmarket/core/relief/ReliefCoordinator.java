@@ -2,6 +2,7 @@ package org.gridmarket.core.relief;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
@@ -21,15 +22,16 @@ import org.gridmarket.core.time.ShardClock;
  * One market's part in relief rounds. It runs a round when its own limit binds and a bid below it meets an ask, and
  * executes the {@linkplain ReliefStep steps} that its parent requests. It takes part in one round at a time.
  *
- * <p>Both sides of a round trade the same power at the same price, so no other order's price moves, and sellers receive
- * only what buyers pay. Allowance moves as ordinary grants and releases, so no limit depends on a round's completion.
+ * <p>Both sides of a round trade the same power at the same price, so no other order's price moves.
+ * Allowance moves as ordinary grants and releases, so no limit depends on a round's completion.
  */
 public final class ReliefCoordinator {
     /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
     private static final int MIN_LOT_WATTS = 100;
 
     private static final int MAX_ROUNDS_PER_TICK = 16;
-    private static final int RETRY_DELAY_MILLIS = 500;
+    private static final int MIN_RETRY_DELAY_MILLIS = 500;
+    private static final int MAX_RETRY_DELAY_MILLIS = 64_000;
     /** How long a market waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
@@ -49,6 +51,10 @@ public final class ReliefCoordinator {
     /** The congested direction of the latest own round. */
     private Direction direction = Direction.IMPORT;
 
+    /** A round without a trade is repeated on the same inputs with exponential backoff. */
+    private long lastInputHash;
+
+    private int retryDelayMillis;
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
 
@@ -118,7 +124,12 @@ public final class ReliefCoordinator {
             boolean switchesDirection = !lots.isEmpty();
             lots = switchesDirection ? lots : selectLots(quotes, direction);
             hasCrossedQuotes = !lots.isEmpty();
-            if (hasCrossedQuotes && due && roundCountInTick < MAX_ROUNDS_PER_TICK) {
+            long inputHash = hashInputs(quotes, lots);
+            boolean repeated = dueMillis != 0 && inputHash == lastInputHash;
+            if (hasCrossedQuotes && (due || !repeated) && roundCountInTick < MAX_ROUNDS_PER_TICK) {
+                lastInputHash = inputHash;
+                retryDelayMillis =
+                        repeated ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis) : MIN_RETRY_DELAY_MILLIS;
                 roundCountInTick++;
                 direction = switchesDirection ? direction.getOpposite() : direction;
                 startStep(new ReliefCall(0, ReliefStep.ASK, boundary.getDepth(), lots));
@@ -129,6 +140,27 @@ public final class ReliefCoordinator {
             startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
         }
         return running;
+    }
+
+    /** A lot follows the excess, which drifts, so only its order of magnitude counts. */
+    private static long hashInputs(List<ReliefQuote> quotes, List<ReliefLot> lots) {
+        long hash = 0;
+        for (ReliefQuote quote : quotes) {
+            long watts = ReliefLot.findWatts(lots, quote.rowId());
+            if (watts > 0) {
+                for (long value : new long[] {
+                    quote.rowId(),
+                    quote.askCost(),
+                    quote.askWatts(),
+                    quote.bidCost(),
+                    quote.bidWatts(),
+                    Long.highestOneBit(watts)
+                }) {
+                    hash = Hashing.combine(hash, value);
+                }
+            }
+        }
+        return hash;
     }
 
     private void startStep(ReliefCall newRequest) {
@@ -181,8 +213,8 @@ public final class ReliefCoordinator {
             case BID -> startStep(request.withLots(ReliefStep.SELL, executedLots));
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
-                dueMillis = executedLots.isEmpty() ? clock.getRealMillis() + RETRY_DELAY_MILLIS : 0;
-                startStep(request.withLots(ReliefStep.CLOSE, ReliefLot.subtractLots(request.lots(), executedLots)));
+                dueMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
+                startStep(request.withLots(ReliefStep.CLOSE, List.of()));
             }
             case RECALL, CLOSE -> {}
         }
@@ -225,6 +257,8 @@ public final class ReliefCoordinator {
         running = codec.transfer(running);
         dueMillis = codec.transfer(dueMillis);
         direction = Direction.values()[codec.transfer(direction.ordinal())];
+        lastInputHash = codec.transfer(lastInputHash);
+        retryDelayMillis = codec.transfer(retryDelayMillis);
         roundCountInTick = codec.transfer(roundCountInTick);
         hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
     }

@@ -12,6 +12,7 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
@@ -158,18 +159,31 @@ class ReliefTest {
 
     /** "a" fills the limit, "b" queues only to attract relief, and "c" would sell it. Together they have no net flow. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
-    void bidThatIsCancelledDuringARoundGainsNoMoney(int tickCount) {
-        TestGrid grid = createCongestedTree(4);
+    @ValueSource(ints = {0, 1, 2, 3})
+    void cancelledBidGainsNoMoneyOnOneShard(int tickCount) {
+        TestGrid grid = cancelBidAfter(1, tickCount);
+
+        assertThat(sumAmounts(grid, "a", "b", "c"))
+                .isEqualTo((sumFilledWh(grid, "a", "b") - sumFilledWh(grid, "c")) * ENERGY_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 6, 8, 10, 12, 14})
+    void saleStaysFirmIfTheBidIsCancelledBetweenShards(int tickCount) {
+        assertThat(cancelBidAfter(4, tickCount).getEvents())
+                .extracting(RecordedEvent::type)
+                .doesNotContain(EventType.CURTAILED);
+    }
+
+    private static TestGrid cancelBidAfter(int shardCount, int tickCount) {
+        TestGrid grid = createCongestedTree(shardCount);
         grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
         grid.place("c", sell(5000).withLimitPrice(50_000));
         grid.runTicks(tickCount);
         grid.cancel("b");
         grid.runPriceRounds();
-
-        assertThat(sumAmounts(grid, "a", "b", "c"))
-                .isEqualTo((sumFilledWh(grid, "a", "b") - sumFilledWh(grid, "c")) * ENERGY_PRICE);
         grid.finishAudit();
+        return grid;
     }
 
     @ParameterizedTest
