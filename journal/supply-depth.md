@@ -1,0 +1,87 @@
+# The depth of the energy price
+
+## Problem
+
+A feeder sold its whole allowance at the price of the tranche in which the root's load last ended. With 1 kW at £50 and the rest at
+£300, a buy limited to £60 got 5 kWh, and a second home sold it back at £300. On whole scenarios the supplier got up to 17% less than
+the merit-order cost, and the audit passed.
+
+## Designs
+
+Only the last was built. The others were rejected on paper.
+
+| Design | Why not |
+|---|---|
+| Divide what is left of each tranche again after every report | A slice in flight is spent twice. Two feeders can buy 125% of the cheap supply and sell the excess back |
+| Escrow the quantity before the next edge, as headroom | Beyond the slice the only safe price is the last tranche's. A release, a curtailment and a cut-off feeder need a price at once |
+| Escrow every edge | Up to 256 totals per slot and link, and each publication voids them |
+| **A fixed share of the whole curve, and transfers of load** | |
+
+Feeder `i` has a share `w` and a load `y`, and trades on `w × C(y ÷ w)`. If the shares sum to at most 1 and the loads to the net import,
+convexity puts the sum at or above `C`, with equality when all loads are in one tranche. The escrowed state is one number per slot, and
+it does not depend on the publication. `core/supply/package-info.java` has the two-phase round that moves it. A transfer lowers the
+summed cost, and that gain moves from the supplier to the *supply spread*, so the spread measures what homes overpaid.
+
+What is guaranteed: all homes together, and all trades from any balanced state on, pay at least the merit-order cost of their net flow.
+Two homes can still buy, wait for *others* to raise the price, and sell. That sale displaces dear supply. Forbidding it would pay every
+seller the price at base load.
+
+## Measurements
+
+Seed 7101, one run each, `simulate` at its default speed of 120. Built-in scenarios have scale 0.002, and `cold_suburb` five days.
+"Before" is the parent of `f38852f`, which has the slices alone. "Final" is `2de9674`, which also has minimum powers from another
+change. The supplier's deviation covers slots with one publication.
+
+| | Supplier, % from cost: release | Final | Served %: release | Before | Slices | Final | Spread, % of charges: slices | Final |
+|---|---|---|---|---|---|---|---|---|
+| `ample` | −1.7 | 0.003 | 100 | 100 | 100 | 100 | 1.6 | 0.6 |
+| `evening-peak` | −7.8 | 0.001 | 91.47 | 91.37 | 91.34 | 91.14 | 7.4 | 2.9 |
+| `herding`, first publications only | −16.9 | 0.001 | 91.25 | 91.20 | 91.15 | 90.92 | 7.2 | 2.4 |
+| `wind-drop` | −0.8 | 0.001 | 91.45 | 91.46 | 91.46 | 91.27 | 6.4 | 2.0 |
+| `city_churn` | −6.2 | 0.001 | 91.28 | 92.80 | 92.72 | 92.73 | 5.9 | 1.7 |
+| `cold_suburb` | −7.5 | 0.001 | 82.31 | 82.69 | 82.69 | 82.63 | 7.5 | 2.7 |
+| `rural_solar` | −1.3 | 0.001 | 88.96 | 89.08 | 89.02 | 89.12 | 6.9 | 1.3 |
+
+**Wrong guess:** that paying the worse price beyond a slice would cost homes 2 to 3%. It cost 6 to 7%, nearly all from the gate on, where
+a feeder serves its whole queue in one tick. So a fill beyond the slice now waits for a round. Each cell is served % / spread %.
+
+| Rule, on `f38852f` | `evening-peak` | `city_churn` | `cold_suburb` |
+|---|---|---|---|
+| No wait | 91.34 / 7.38 | 92.72 / 5.92 | 82.69 / 7.45 |
+| The excess waits up to 3 s | 90.87 / 0.71 | 92.68 / 0.14 | 82.22 / 0.12 |
+| The whole fill waits | 89.87 / 1.21 | 91.17 / 0.84 | 81.17 / 1.95 |
+| Only the first pass over the queue waits | 88.61 / 2.91 | 91.57 / 1.78 | 81.68 / 1.74 |
+| No wait from the gate on | 91.35 / 6.58 | 92.70 / 4.85 | 82.66 / 6.83 |
+| The excess waits, and part slots get no leftover meanwhile | 90.77 / 0.62 | 92.57 / 0.16 | 82.26 / 0.03 |
+| The excess waits, and slots compare by first Wh, not mean cost | 90.90 / 0.69 | 92.62 / 0.16 | 82.18 / 0.09 |
+| The excess waits, at most 60 s of market time | 91.32 / 4.99 | 92.72 / 2.64 | 82.70 / 3.50 |
+| **At most 90 s** | 91.30 / 2.28 | 92.81 / 1.41 | 82.68 / 2.56 |
+
+At speed 120, 3 s is longer than the gate's lead, which loses energy. At speed 1 the market timeout never applies: `evening-peak` gave
+91.38 / 8.16 without the wait and 91.40 / 0.27 with it. The 90 s was chosen on these three runs. Comparing slots by mean cost changes
+little but the number of fill rows, by 0.5 to 3%. The running slot does not wait, because its energy perishes and the fault simulation
+requires an immediate fill there. The wait has a cost: on `city_churn`, orders filled whole at their command fell from 18% to 8%.
+
+`EngineBenchmark 333333 7102 3333:40 3333:40`, last phase, three runs side by side on an overloaded machine:
+
+| | µs per command | Ticks, % of a core | Bytes per device |
+|---|---|---|---|
+| Before | 6.27, 6.51, 5.27 | 4.6, 4.5, 3.8 | 525 |
+| Slices | 6.90, 6.45, 5.56 | 8.3, 8.3, 7.6 | 532 |
+| Final | 7.35, 6.47, 5.62 | 8.6, 8.0, 7.3 | 541 |
+
+A round visits every feeder of its root twice. A minimum interval between rounds, and reports of changed slots only, were not tried.
+A tree with one tranche per slot, or without trades and publications, runs no round.
+
+## Faults that the tests found
+
+- Reports carried loads, which a commit outdates. They now carry net imports, which no round changes.
+- A republished slot skipped its next gain however much later that came. It now requests that round at once.
+- A round that a feeder missed was not repeated. The root now repeats all slots when its reachable share changes.
+- Depth that a feeder requested and did not use stayed there. A plain round now follows.
+- A feeder that moved away from an edge requested nothing, so its siblings could not sell at the higher price.
+
+## Limits
+
+A feeder gets at most its share of a tranche's width in one round. A large order on a small feeder therefore needs many rounds in a narrow
+tranche. With a limit price it fills slowly, and without one it times out and pays spread. A subtree that is cut off does not balance itself.
