@@ -24,7 +24,18 @@ public final class ClientOptions {
     Duration maxBatchDelay = Duration.ofMillis(50);
     int maxPendingCommands = 200_000;
     boolean retriesOverload = true;
+    Path path = Path.AUTOMATIC;
     Consumer<NettyChannelBuilder> channelCustomizer = builder -> {};
+
+    /** How commands and events travel. */
+    public enum Path {
+        /** Through a gateway, unless the token sends enough commands to fill batches for each shard. */
+        AUTOMATIC,
+        /** On one stream for each shard, to its leader. */
+        DIRECT,
+        /** On one stream to a gateway, unless none works. */
+        GATEWAY
+    }
 
     private ClientOptions(List<String> seedAddresses, String token) {
         this.seedAddresses = List.copyOf(seedAddresses);
@@ -85,6 +96,10 @@ public final class ClientOptions {
         return copyWith(copy -> copy.retriesOverload = enabled);
     }
 
+    public ClientOptions withPath(Path newPath) {
+        return copyWith(copy -> copy.path = newPath);
+    }
+
     /** Adjusts each channel before it is built, for example to share an event loop group. */
     public ClientOptions withChannelCustomizer(Consumer<NettyChannelBuilder> customizer) {
         return copyWith(copy -> copy.channelCustomizer = customizer);
@@ -94,6 +109,7 @@ public final class ClientOptions {
         ClientOptions copy = new ClientOptions(seedAddresses, token);
         copy.caCertificate = caCertificate;
         copy.timeout = timeout;
+        copy.path = path;
         copy.maxBatchDelay = maxBatchDelay;
         copy.maxPendingCommands = maxPendingCommands;
         copy.retriesOverload = retriesOverload;

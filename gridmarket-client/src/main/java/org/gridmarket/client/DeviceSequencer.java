@@ -35,16 +35,16 @@ final class DeviceSequencer {
 
     private final Connections connections;
     private final DeviceLocator locator;
-    private final StreamGroup streams;
+    private final CommandRouter router;
     private final Map<String, Long> nextSequencesByDeviceId = new ConcurrentHashMap<>();
 
     /** Has an entry, possibly empty, for each device with a command in flight. */
     private final Map<String, Queue<Submission>> waitingByDeviceId = new HashMap<>();
 
-    DeviceSequencer(Connections connections, DeviceLocator locator, StreamGroup streams) {
+    DeviceSequencer(Connections connections, DeviceLocator locator, CommandRouter router) {
         this.connections = connections;
         this.locator = locator;
-        this.streams = streams;
+        this.router = router;
     }
 
     void submit(Submission submission) {
@@ -75,10 +75,10 @@ final class DeviceSequencer {
             send(submission, submission.feederId(), sequence, renumberings);
         } else {
             CompletableFuture<Void> sent = sequence == UNKNOWN_SEQUENCE
-                    ? locator.locate(streams.getToken(), deviceId, submission.feederId())
+                    ? locator.locate(router.getToken(), deviceId, submission.feederId())
                             .thenAccept(device ->
                                     send(submission, device.getFeederId(), device.getNextSequence(), renumberings))
-                    : locator.findFeederId(streams.getToken(), deviceId)
+                    : locator.findFeederId(router.getToken(), deviceId)
                             .thenAccept(feederId -> send(submission, feederId, sequence, renumberings));
             sent.whenComplete((done, failure) -> {
                 if (failure != null) {
@@ -92,7 +92,7 @@ final class DeviceSequencer {
         Command draft = submission.command();
         Command command = new Command(
                 draft.deviceId(), sequence, draft.action(), draft.orderId(), draft.terms(), draft.quoteVersion());
-        streams.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
+        router.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
             if (result instanceof CommandResult.Decided && !submission.numbered()) {
                 nextSequencesByDeviceId.put(command.deviceId(), sequence + 1);
             } else {

@@ -130,6 +130,11 @@ public final class EventSubscription extends Subscription {
         return getMarketIds().size() != 1;
     }
 
+    /** Returns whether the subscription selects all of the token's events, as a gateway's feed does. */
+    boolean coversAll(RoutingTable table) {
+        return getMarketIds().isEmpty() && table.shards().keySet().stream().allMatch(wholeShards::test);
+    }
+
     /** Delivers {@code batch}, and returns false if the shard must pause at the move with which the batch ends. */
     boolean deliverBatch(int shardId, EventBatch batch) {
         MarketMove move = batch.getMove();

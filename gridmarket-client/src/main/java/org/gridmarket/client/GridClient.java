@@ -159,6 +159,11 @@ public final class GridClient implements AutoCloseable {
                 .thenCompose(table -> routing.callLeader(shardId, new UnaryRequest<>(token, method, request)));
     }
 
+    /** Returns whether this token's commands now go through a gateway. */
+    public boolean usesGateway() {
+        return sessions.getSession(token).usesGateway();
+    }
+
     /** Returns how often a node has refused a command for overload, over all tokens and counting each attempt. */
     public long getOverloadRefusalCount() {
         return sessions.getOverloadRefusalCount();

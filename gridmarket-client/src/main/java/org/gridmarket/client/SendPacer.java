@@ -46,9 +46,13 @@ final class SendPacer {
         }
     }
 
-    /** Pauses for 1 to 1.5 times {@code retryAfterMillis}, so that refused clients do not return together. */
     void recordOverload(int retryAfterMillis, long nowNanos) {
+        resumeNanos = nowNanos + drawPauseNanos(retryAfterMillis);
+    }
+
+    /** Returns 1 to 1.5 times {@code retryAfterMillis}, so that refused clients do not return together. */
+    static long drawPauseNanos(int retryAfterMillis) {
         long pauseNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(1, retryAfterMillis));
-        resumeNanos = nowNanos + pauseNanos + ThreadLocalRandom.current().nextLong(pauseNanos / 2);
+        return pauseNanos + ThreadLocalRandom.current().nextLong(pauseNanos / 2);
     }
 }

@@ -18,7 +18,7 @@ final class Session {
 
     private final Routing routing;
     private final LongAdder overloadRefusals;
-    private final StreamGroup commandStreams;
+    private final CommandRouter router;
     private final DeviceSequencer sequencer;
     private final int maxPendingCount;
     private final long timeoutNanos;
@@ -36,8 +36,8 @@ final class Session {
     Session(Routing routing, DeviceLocator locator, String token, LongAdder overloadRefusals) {
         this.routing = routing;
         this.overloadRefusals = overloadRefusals;
-        commandStreams = new StreamGroup(routing, token, overloadRefusals);
-        sequencer = new DeviceSequencer(routing.getConnections(), locator, commandStreams);
+        router = new CommandRouter(routing, token, overloadRefusals);
+        sequencer = new DeviceSequencer(routing.getConnections(), locator, router);
         maxPendingCount = routing.getConnections().getOptions().maxPendingCommands;
         timeoutNanos = routing.getConnections().getOptions().timeout.toNanos();
     }
@@ -55,7 +55,7 @@ final class Session {
                     ClientException.Kind.OVERLOADED,
                     "the client already has " + maxPendingCount + " pending commands")));
         } else if (numbered && feederId != null) {
-            commandStreams.route(new PendingCommand(command, feederId, deadlineNanos, completion));
+            router.route(new PendingCommand(command, feederId, deadlineNanos, completion));
         } else {
             sequencer.submit(new DeviceSequencer.Submission(command, numbered, feederId, deadlineNanos, completion));
         }
@@ -69,7 +69,7 @@ final class Session {
             return false;
         }
         subscriptions.add(subscription);
-        routing.resolve(commandStreams.getToken(), subscription.getMarketIds())
+        routing.resolve(router.getToken(), subscription.getMarketIds())
                 .thenAccept(table -> attach(subscription, table))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
@@ -77,6 +77,10 @@ final class Session {
                     }
                 });
         return true;
+    }
+
+    boolean usesGateway() {
+        return router.usesGateway();
     }
 
     void awaitCapacity() throws InterruptedException {
@@ -89,7 +93,7 @@ final class Session {
 
     void maintain(long nowNanos) {
         subscriptions.removeIf(subscription -> subscription.getCompletion().isDone());
-        commandStreams.maintain(nowNanos);
+        router.maintain(nowNanos);
         subscriptionStreams.forEach(streams -> streams.maintain(nowNanos));
         subscriptionStreams.removeIf(streams -> streams.getSubscription() == null);
     }
@@ -106,7 +110,7 @@ final class Session {
 
     void close() {
         subscriptions.forEach(subscription -> subscription.fail(ClientException.createClosed()));
-        commandStreams.close();
+        router.close();
         subscriptionStreams.forEach(StreamGroup::close);
     }
 
@@ -115,9 +119,11 @@ final class Session {
         if (routing.getConnections().isClosed()) {
             throw ClientException.createClosed();
         }
-        boolean sharesStreams = subscription instanceof EventSubscription events && events.sharesCommandStreams();
-        if (!sharesStreams || !commandStreams.trySubscribe(subscription)) {
-            StreamGroup streams = new StreamGroup(routing, commandStreams.getToken(), overloadRefusals);
+        boolean sharesStreams = subscription instanceof EventSubscription events
+                && events.sharesCommandStreams()
+                && router.trySubscribe(events);
+        if (!sharesStreams) {
+            StreamGroup streams = new StreamGroup(routing, router.getToken(), overloadRefusals);
             streams.trySubscribe(subscription);
             subscriptionStreams.add(streams);
         }

@@ -89,7 +89,8 @@ final class ShardStream {
     synchronized void maintain(long nowNanos) {
         List<PendingCommand> expired = queue.expire(nowNanos);
         if (!expired.isEmpty()) {
-            failCommands(
+            PendingCommand.failAll(
+                    connections,
                     expired,
                     new ClientException(
                             ClientException.Kind.UNAVAILABLE,
@@ -125,8 +126,8 @@ final class ShardStream {
     /** Fails every unanswered command, and the group's subscription. */
     synchronized void fail(ClientException exception) {
         disconnect();
-        failCommands(queue.removeAll(), exception);
-        failCommands(held.removeAll(), exception);
+        PendingCommand.failAll(connections, queue.removeAll(), exception);
+        PendingCommand.failAll(connections, held.removeAll(), exception);
         Subscription failed = group.getSubscription();
         if (failed != null) {
             connections.runCallback(() -> failed.fail(exception));
@@ -256,7 +257,8 @@ final class ShardStream {
             queue.finish(batch, batch.getUnexpired());
         } else {
             queue.finish(batch, List.of());
-            failCommands(
+            PendingCommand.failAll(
+                    connections,
                     batch.getUnexpired(),
                     new ClientException(
                             ClientException.Kind.OVERLOADED,
@@ -335,11 +337,11 @@ final class ShardStream {
         return source == call;
     }
 
-    private void failCommands(List<PendingCommand> commands, ClientException exception) {
-        if (!commands.isEmpty()) {
-            CommandResult failure = new CommandResult.Failed(exception);
-            connections.runCallback(
-                    () -> commands.forEach(command -> command.callback().accept(failure)));
-        }
+    synchronized boolean isDelivering() {
+        return delivering;
+    }
+
+    synchronized boolean hasCommands() {
+        return !queue.isEmpty() || !held.isEmpty();
     }
 }

@@ -2,7 +2,6 @@ package org.gridmarket.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One stream per shard for one token. The streams carry commands, routed by feeder, and at most one subscription. */
-final class StreamGroup {
+final class StreamGroup implements CommandPath {
     private static final int NO_SHARD = -1;
 
     /** How soon a subscription notices a new shard or a moved market. */
@@ -57,7 +56,8 @@ final class StreamGroup {
         return commandTable.version();
     }
 
-    void route(PendingCommand command) {
+    @Override
+    public void route(PendingCommand command) {
         if (!tryRoute(command)) {
             synchronized (this) {
                 followTable();
@@ -100,8 +100,7 @@ final class StreamGroup {
         long nowNanos = System.nanoTime();
         List<PendingCommand> commands = new ArrayList<>();
         streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeCommands(movedIds)));
-        commands.sort(Comparator.<PendingCommand>comparingLong(command -> command.deadlineNanos() - nowNanos)
-                .thenComparingLong(command -> command.command().sequence()));
+        commands.sort(PendingCommand.compareBySubmission(nowNanos));
         for (PendingCommand command : commands) {
             if (command.deadlineNanos() - nowNanos > 0) {
                 getStream(table.getShardId(command.feederId())).enqueue(command);
@@ -123,8 +122,25 @@ final class StreamGroup {
         }
     }
 
-    /** Starts to carry {@code newSubscription} and returns true, unless the group already carries one. */
-    synchronized boolean trySubscribe(Subscription newSubscription) {
+    @Override
+    public synchronized void detachSubscription() {
+        subscription = null;
+        streamsByShardId.values().forEach(ShardStream::disconnect);
+    }
+
+    @Override
+    public boolean isDelivering() {
+        return streamsByShardId.values().stream().anyMatch(ShardStream::isDelivering);
+    }
+
+    @Override
+    public synchronized boolean hasCommands() {
+        return !unroutedByFeederId.isEmpty()
+                || streamsByShardId.values().stream().anyMatch(ShardStream::hasCommands);
+    }
+
+    @Override
+    public synchronized boolean trySubscribe(Subscription newSubscription) {
         if (subscription != null) {
             return false;
         }
@@ -153,8 +169,7 @@ final class StreamGroup {
             return;
         }
         if (current.getCompletion().isDone()) {
-            subscription = null;
-            streamsByShardId.values().forEach(ShardStream::disconnect);
+            detachSubscription();
         } else if (routing.getTable().version() != subscribedTableVersion) {
             openStreams(current);
         } else {

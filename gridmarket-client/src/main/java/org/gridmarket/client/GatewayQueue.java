@@ -1,0 +1,141 @@
+package org.gridmarket.client;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.gridmarket.protocol.WireLimits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered commands of a gateway stream. It is not thread-safe.
+ *
+ * <p>A refused command blocks only its own device. The device's later commands join it, and all are sent again in order
+ * once none of them is in flight.
+ */
+final class GatewayQueue {
+
+    private static final int MIN_WINDOW = 256;
+    private static final int DECISIONS_PER_WINDOW_INCREMENT = 8;
+
+    private final Deque<PendingCommand> unsent = new ArrayDeque<>();
+    private final Long2ObjectMap<PendingCommand> inFlightByNumber = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<String, List<PendingCommand>> blockedByDeviceId = new HashMap<>();
+    private long nextNumber;
+    private long retryNanos;
+
+    /** Halves at an overload, so that the retries of a long queue do not add to it. */
+    private double window = WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT;
+
+    void add(PendingCommand command) {
+        unsent.add(command);
+    }
+
+    boolean isEmpty() {
+        return unsent.isEmpty() && inFlightByNumber.isEmpty() && blockedByDeviceId.isEmpty();
+    }
+
+    boolean canSend() {
+        return !unsent.isEmpty() && inFlightByNumber.size() < (int) window;
+    }
+
+    boolean isNextBatchComplete() {
+        return unsent.size() >= CommandQueue.MAX_BATCH_COMMANDS;
+    }
+
+    /** Marks the next commands as in flight, and returns them. */
+    List<PendingCommand> takeBatch() {
+        List<PendingCommand> batch = new ArrayList<>();
+        while (canSend() && batch.size() < CommandQueue.MAX_BATCH_COMMANDS) {
+            PendingCommand command = unsent.remove();
+            if (!tryJoinBlocked(command)) {
+                inFlightByNumber.put(nextNumber++, command);
+                batch.add(command);
+            }
+        }
+        return batch;
+    }
+
+    /** Returns the answered command, or null if it has timed out. */
+    @Nullable
+    PendingCommand removeInFlight(long number) {
+        if (blockedByDeviceId.isEmpty()) {
+            window = Math.min(WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT, window + 1.0 / DECISIONS_PER_WINDOW_INCREMENT);
+        }
+        return inFlightByNumber.remove(number);
+    }
+
+    /** Keeps {@code command} for another attempt, no earlier than {@code earliestNanos} if it is the first to wait. */
+    void block(PendingCommand command, long earliestNanos) {
+        if (blockedByDeviceId.isEmpty()) {
+            retryNanos = earliestNanos;
+            window = Math.max(MIN_WINDOW, inFlightByNumber.size() / 2);
+        }
+        blockedByDeviceId
+                .computeIfAbsent(command.command().deviceId(), id -> new ArrayList<>())
+                .add(command);
+    }
+
+    /** Keeps {@code command} and returns true, if an earlier command of its device awaits another attempt. */
+    boolean tryJoinBlocked(PendingCommand command) {
+        List<PendingCommand> blocked = blockedByDeviceId.isEmpty()
+                ? null
+                : blockedByDeviceId.get(command.command().deviceId());
+        return blocked != null && blocked.add(command);
+    }
+
+    /** Queues the blocked commands again, if that is due. */
+    void unblock(long nowNanos) {
+        if (blockedByDeviceId.isEmpty() || nowNanos - retryNanos < 0) {
+            return;
+        }
+        Set<String> busyDeviceIds = inFlightByNumber.values().stream()
+                .map(command -> command.command().deviceId())
+                .collect(Collectors.toSet());
+        List<PendingCommand> commands = new ArrayList<>();
+        blockedByDeviceId
+                .entrySet()
+                .removeIf(device -> !busyDeviceIds.contains(device.getKey()) && commands.addAll(device.getValue()));
+        prepend(commands, nowNanos);
+        retryNanos = nowNanos + Target.SILENCE_NANOS;
+    }
+
+    /** Marks every command as unsent, for a new call. */
+    void rewind() {
+        List<PendingCommand> commands = new ArrayList<>(inFlightByNumber.values());
+        blockedByDeviceId.values().forEach(commands::addAll);
+        inFlightByNumber.clear();
+        blockedByDeviceId.clear();
+        nextNumber = 0;
+        prepend(commands, System.nanoTime());
+    }
+
+    List<PendingCommand> removeAll() {
+        rewind();
+        List<PendingCommand> commands = List.copyOf(unsent);
+        unsent.clear();
+        return commands;
+    }
+
+    /** Removes and returns the commands whose deadlines have passed. */
+    List<PendingCommand> expire(long nowNanos) {
+        List<PendingCommand> expired = new ArrayList<>();
+        Predicate<PendingCommand> filter = command -> command.deadlineNanos() - nowNanos <= 0 && expired.add(command);
+        inFlightByNumber.values().removeIf(filter);
+        blockedByDeviceId.values().removeIf(commands -> commands.removeIf(filter) && commands.isEmpty());
+        unsent.removeIf(filter);
+        return expired;
+    }
+
+    private void prepend(List<PendingCommand> commands, long nowNanos) {
+        commands.sort(PendingCommand.compareBySubmission(nowNanos).reversed());
+        commands.forEach(unsent::addFirst);
+    }
+}
