@@ -11,6 +11,14 @@ public final class EventFields {
         return reader.seekField(OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER) ? reader.readStringField() : "";
     }
 
+    /** Returns the offset of the device id's first byte, or -1 if the id has fewer than {@code minLength} bytes. */
+    public static int findDeviceId(byte[] bytes, int offset, int length, int minLength) {
+        WireReader reader = new WireReader(bytes, offset, length);
+        return reader.seekField(OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER)
+                ? reader.findContentOffset(minLength)
+                : -1;
+    }
+
     public static String readFeederId(byte[] bytes, int offset, int length) {
         WireReader reader = new WireReader(bytes, offset, length);
         return reader.seekField(OrderProto.DeviceEvent.FEEDER_ID_FIELD_NUMBER) ? reader.readStringField() : "";

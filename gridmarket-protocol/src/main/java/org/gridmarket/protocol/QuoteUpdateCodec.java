@@ -21,9 +21,12 @@ public final class QuoteUpdateCodec {
     private final Map<String, List<SlotPrice>> lastSlotsByMarketId = new HashMap<>();
 
     public QuoteUpdate encode(Quote quote) {
+        return encodeDifference(
+                Objects.requireNonNullElse(lastSlotsByMarketId.put(quote.marketId(), quote.slots()), List.of()), quote);
+    }
+
+    public static QuoteUpdate encodeDifference(List<SlotPrice> lastSlots, Quote quote) {
         List<SlotPrice> slots = quote.slots();
-        List<SlotPrice> lastSlots =
-                Objects.requireNonNullElse(lastSlotsByMarketId.put(quote.marketId(), slots), List.of());
         boolean complete = !hasSameStarts(lastSlots, slots);
         QuoteUpdate.Builder update = QuoteUpdate.newBuilder()
                 .setMarketId(quote.marketId())

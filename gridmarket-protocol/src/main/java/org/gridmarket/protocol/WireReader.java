@@ -58,6 +58,12 @@ final class WireReader {
         return readSigned();
     }
 
+    /** Reads a delimited field, and returns where its content starts, or -1 if that is shorter than {@code minLength}. */
+    int findContentOffset(int minLength) {
+        WireReader content = readNestedField();
+        return content.end - content.offset < minLength ? -1 : content.offset;
+    }
+
     byte[] readBytesField() {
         WireReader content = readNestedField();
         return Arrays.copyOfRange(bytes, content.offset, content.end);

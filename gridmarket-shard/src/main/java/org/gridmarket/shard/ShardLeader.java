@@ -14,6 +14,7 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.shard.clock.TimeSource;
+import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ public final class ShardLeader {
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> firstTick = new CompletableFuture<>();
     private final SettlementIndex settlementIndex = new SettlementIndex();
+    private final RecentRecords recentRecords = new RecentRecords();
+    private final SharedQuotes sharedQuotes = new SharedQuotes(this);
     private volatile long publishedPosition;
     private volatile boolean stopped;
 
@@ -59,6 +62,14 @@ public final class ShardLeader {
 
     public SettlementIndex getSettlementIndex() {
         return settlementIndex;
+    }
+
+    public RecentRecords getRecentRecords() {
+        return recentRecords;
+    }
+
+    public SharedQuotes getSharedQuotes() {
+        return sharedQuotes;
     }
 
     public long getTerm() {
@@ -135,8 +146,10 @@ public final class ShardLeader {
         if (stateHash != null) {
             sequencer.logStateHash(stateHash);
         }
+        recentRecords.add(outcome.records());
         publishedPosition = outcome.records().getEndPosition();
         if (entry.getTick()) {
+            sharedQuotes.countTick();
             firstTick.complete(true);
         }
         listeners.forEach(listener -> listener.onEntryApplied(entry.getTick()));

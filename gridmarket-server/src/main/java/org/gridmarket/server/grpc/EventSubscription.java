@@ -2,6 +2,8 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
@@ -9,27 +11,36 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.HistoryEpochs;
-import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.history.EntryRecords;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.RecordKind;
 
 /** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
 final class EventSubscription {
     private final ShardState state;
-    private final Caller caller;
+    private final RecentRecords recentRecords;
+    private final DeviceScope scope;
+    private final List<byte[]> prefixes;
     private final Set<String> feederIds;
     private volatile long position;
     private boolean positionVerified;
 
-    EventSubscription(Caller caller, SubscribeEvents request, ShardState state) {
+    EventSubscription(DeviceScope scope, SubscribeEvents request, ShardLeader leader) {
+        this.state = leader.getState();
+        this.recentRecords = leader.getRecentRecords();
         long endPosition = state.getHistory().getEndPosition();
         Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
-        this.state = state;
-        this.caller = caller;
+        this.scope = scope;
+        this.prefixes = scope.prefixes().stream()
+                .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
+                .toList();
         this.feederIds = Set.copyOf(request.getFeederIdsList());
         this.position = request.hasFromPosition() ? HistoryEpochs.toOffset(request.getFromPosition()) : endPosition;
         this.positionVerified = position == endPosition;
@@ -59,8 +70,9 @@ final class EventSubscription {
         position = newPosition;
     }
 
-    /** Returns the matching events among the records that start before {@code limitPosition}, and moves past them. The batch ends early at a move of markets. */
-    EventBatch readEvents(HistoryReader reader, long limitPosition) throws IOException {
+    /** Returns the matching events before {@code endPosition}, and moves past them. The batch ends early at a move of markets, or soon after {@code budgetBytes} of history. */
+    EventBatch readEvents(HistoryReader reader, long endPosition, long budgetBytes) throws IOException {
+        long limitPosition = Math.min(endPosition, position + budgetBytes);
         if (!positionVerified && position < limitPosition) {
             if (!reader.isRecordPosition(position)) {
                 throw new InvalidInputException(
@@ -72,6 +84,18 @@ final class EventSubscription {
         EventBatchWriter events = new EventBatchWriter(epochs);
         long nextPosition = position;
         Predicate<String> feederFilter = this::includesFeeder;
+        EntryRecords.Visitor collector = (eventPosition, bytes, offset, length) -> {
+            if (matchesFeeder(bytes, offset, length)) {
+                events.add(eventPosition, bytes, offset, length);
+            }
+        };
+        while (nextPosition < limitPosition) {
+            EntryRecords entry = recentRecords.find(nextPosition);
+            if (entry == null || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, collector)) {
+                break;
+            }
+            nextPosition = Math.min(endPosition, entry.getEndPosition());
+        }
         while (nextPosition < limitPosition) {
             nextPosition = reader.seekRetained(nextPosition, feederFilter);
             if (nextPosition >= limitPosition) {
@@ -101,9 +125,11 @@ final class EventSubscription {
         return feederIds.isEmpty() || feederIds.contains(feederId);
     }
 
+    private boolean matchesFeeder(byte[] bytes, int offset, int length) {
+        return feederIds.isEmpty() || feederIds.contains(EventFields.readFeederId(bytes, offset, length));
+    }
+
     private boolean matches(byte[] bytes, int offset, int length) {
-        return (feederIds.isEmpty() || feederIds.contains(EventFields.readFeederId(bytes, offset, length)))
-                && (caller.canReadAllDevices()
-                        || caller.canReadDevice(EventFields.readDeviceId(bytes, offset, length)));
+        return matchesFeeder(bytes, offset, length) && scope.contains(EventFields.readDeviceId(bytes, offset, length));
     }
 }

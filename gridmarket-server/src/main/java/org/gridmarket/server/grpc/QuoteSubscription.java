@@ -1,10 +1,7 @@
 package org.gridmarket.server.grpc;
 
 import java.util.List;
-import java.util.Objects;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.view.Quote;
-import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.shard.ShardLeader;
 
@@ -12,26 +9,17 @@ import org.gridmarket.shard.ShardLeader;
 final class QuoteSubscription {
     private final ShardLeader leader;
     private final List<String> marketIds;
-    private final QuoteUpdateCodec codec = new QuoteUpdateCodec();
+    private final long[] knownTicks;
 
     QuoteSubscription(ShardLeader leader, List<String> marketIds) {
         Limits.checkRange("quote market count", marketIds.size(), 1, Limits.MAX_MARKETS_PER_SHARD);
         this.leader = leader;
         this.marketIds = marketIds.stream().distinct().toList();
+        this.knownTicks = new long[this.marketIds.size()];
     }
 
     /** Returns the updates for one tick, which may be none. */
     QuoteBatch readUpdates() {
-        QuoteBatch.Builder batch = QuoteBatch.newBuilder();
-        if (leader.awaitFirstTick().isDone()) {
-            List<Quote> quotes = leader.getState()
-                    .query(view -> marketIds.stream()
-                            .map(marketId -> leader.findQuote(view, marketId))
-                            .filter(Objects::nonNull)
-                            .toList());
-            quotes.forEach(quote -> batch.addUpdates(codec.encode(quote)));
-            batch.setHasAbsentMarket(quotes.size() < marketIds.size());
-        }
-        return batch.build();
+        return leader.getSharedQuotes().readUpdates(marketIds, knownTicks);
     }
 }

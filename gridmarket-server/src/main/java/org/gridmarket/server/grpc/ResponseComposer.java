@@ -21,6 +21,7 @@ import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.shard.BatchOutcome;
 import org.gridmarket.shard.ShardLeader;
+import org.gridmarket.shard.history.EntryRecords;
 import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class ResponseComposer {
     /** With the client's jitter, it resumes before the second of commands that it has queued is decided. */
     private static final int MAX_RETRY_AFTER_MILLIS = 650;
 
-    private static final int BYTES_PER_QUOTED_MARKET = 3000;
+    private static final int BYTES_PER_QUOTED_MARKET = 500;
     private static final int BYTES_PER_FEEDER_ID = 128;
 
     private final ShardLeader leader;
@@ -48,7 +49,7 @@ final class ResponseComposer {
     ResponseComposer(ShardLeader leader, Caller caller, OpenStream request) {
         this.leader = leader;
         this.events =
-                request.hasEvents() ? new EventSubscription(caller, request.getEvents(), leader.getState()) : null;
+                request.hasEvents() ? new EventSubscription(caller.getScope(), request.getEvents(), leader) : null;
         this.quotes = request.getQuoteMarketIdsCount() > 0
                 ? new QuoteSubscription(leader, request.getQuoteMarketIdsList())
                 : null;
@@ -125,8 +126,7 @@ final class ResponseComposer {
             return;
         }
         long startPosition = events.getPosition();
-        long limitPosition = subscriptionsPaused ? startPosition : Math.min(endPosition, startPosition + budgetBytes);
-        EventBatch batch = events.readEvents(reader, limitPosition);
+        EventBatch batch = events.readEvents(reader, endPosition, subscriptionsPaused ? 0 : budgetBytes);
         budgetBytes -= events.getPosition() - startPosition;
         if (includesEmptyBatch || batch.getPositionDeltasCount() > 0 || batch.hasMove()) {
             response.addItems(TradeItem.newBuilder().setEvents(batch));
@@ -136,11 +136,16 @@ final class ResponseComposer {
     private EventBatch.Builder readDecisions(HistoryReader reader, BatchOutcome outcome) throws IOException {
         EventBatchWriter writer = new EventBatchWriter(leader.getState().getEpochs());
         writer.reserveBytes(Math.toIntExact(outcome.endPosition() - outcome.startPosition()));
-        for (long position = outcome.startPosition();
-                position < outcome.endPosition();
-                position = reader.getNextPosition()) {
-            reader.seek(position);
-            writer.add(position, reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+        EntryRecords entry = leader.getRecentRecords().find(outcome.startPosition());
+        if (entry != null) {
+            entry.visitRecords(outcome.startPosition(), outcome.endPosition(), writer::add);
+        } else {
+            for (long position = outcome.startPosition();
+                    position < outcome.endPosition();
+                    position = reader.getNextPosition()) {
+                reader.seek(position);
+                writer.add(position, reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+            }
         }
         EventBatch.Builder decisions = writer.finish();
         if (events != null && events.getPosition() == outcome.startPosition()) {
