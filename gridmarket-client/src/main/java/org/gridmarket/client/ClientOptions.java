@@ -1,6 +1,7 @@
 package org.gridmarket.client;
 
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,10 @@ public final class ClientOptions {
     int maxPendingCommands = 200_000;
     boolean retriesOverload = true;
     Path path = Path.AUTOMATIC;
+
+    @Nullable
+    EventLoop eventLoop;
+
     Consumer<NettyChannelBuilder> channelCustomizer = builder -> {};
 
     /** How commands and events travel. */
@@ -100,6 +105,11 @@ public final class ClientOptions {
         return copyWith(copy -> copy.path = newPath);
     }
 
+    /** Runs the client's sockets, timers and stream callbacks on one NIO event loop. No callback may then block. */
+    public ClientOptions withEventLoop(EventLoop loop) {
+        return copyWith(copy -> copy.eventLoop = loop);
+    }
+
     /** Adjusts each channel before it is built, for example to share an event loop group. */
     public ClientOptions withChannelCustomizer(Consumer<NettyChannelBuilder> customizer) {
         return copyWith(copy -> copy.channelCustomizer = customizer);
@@ -110,6 +120,7 @@ public final class ClientOptions {
         copy.caCertificate = caCertificate;
         copy.timeout = timeout;
         copy.path = path;
+        copy.eventLoop = eventLoop;
         copy.maxBatchDelay = maxBatchDelay;
         copy.maxPendingCommands = maxPendingCommands;
         copy.retriesOverload = retriesOverload;

@@ -42,6 +42,10 @@ final class CommandRouter {
         return token;
     }
 
+    StreamGroup getDirectPath() {
+        return direct;
+    }
+
     synchronized boolean usesGateway() {
         return current != direct;
     }

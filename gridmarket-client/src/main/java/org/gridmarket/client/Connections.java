@@ -12,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.Trailers;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +40,6 @@ import org.slf4j.LoggerFactory;
 /** The channels and threads that all views of a client share. */
 final class Connections implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connections.class);
-    private static final Metadata.Key<String> AUTHORIZATION =
-            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
     /** A fixed window spares the node the pings with which gRPC otherwise tunes it. */
@@ -90,12 +91,6 @@ final class Connections implements AutoCloseable {
     /** Returns a random id that identifies this client in its change tickets. */
     long getClientId() {
         return clientId;
-    }
-
-    static Metadata createHeaders(String token) {
-        Metadata headers = new Metadata();
-        headers.put(AUTHORIZATION, "Bearer " + token);
-        return headers;
     }
 
     /** Starts a call whose listener runs on a callback thread. */
@@ -152,7 +147,7 @@ final class Connections implements AutoCloseable {
             }
         };
         CallOptions callOptions = CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
-        Metadata headers = createHeaders(request.token());
+        Metadata headers = Tokens.createHeaders(request.token());
         if (request.ticket() != null) {
             headers.put(ChangeTickets.HEADER, request.ticket().toByteArray());
         }
@@ -174,7 +169,9 @@ final class Connections implements AutoCloseable {
     /** Runs {@code task} on the timer thread. It must not block or run a caller's code. */
     @SuppressWarnings("FutureReturnValueIgnored") // runGuarded reports any failure.
     void schedule(Runnable task, long delayNanos) {
-        timer.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+        // After a close the event loop may be gone, and the remaining tasks must still complete their futures.
+        ScheduledExecutorService executor = options.eventLoop == null || closed ? timer : options.eventLoop;
+        executor.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Runs {@code task}, which may run a caller's code, away from the timer thread and the caller's locks. */
@@ -197,6 +194,11 @@ final class Connections implements AutoCloseable {
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_RESPONSE_BYTES);
+        if (options.eventLoop != null) {
+            builder.eventLoopGroup(options.eventLoop)
+                    .channelType(NioSocketChannel.class)
+                    .executor(options.eventLoop);
+        }
         options.channelCustomizer.accept(builder);
         return builder.build();
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.OpenStream;
@@ -29,6 +30,7 @@ public final class EventSubscription extends Subscription {
     private final IntPredicate wholeShards;
     private final @Nullable EventListener listener;
     private final EventBatchListener batchListener;
+    private final @Nullable DeviceScope scope;
     private final Map<Integer, Long> positionsByShardId;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final Set<Integer> knownShardIds = ConcurrentHashMap.newKeySet();
@@ -42,11 +44,16 @@ public final class EventSubscription extends Subscription {
     private volatile Set<Integer> initialShardIds = Set.of();
 
     @SuppressWarnings("FutureReturnValueIgnored") // The waiters receive the failure.
-    EventSubscription(EventSelection selection, @Nullable EventListener listener, EventBatchListener batchListener) {
+    EventSubscription(
+            EventSelection selection,
+            @Nullable EventListener listener,
+            EventBatchListener batchListener,
+            @Nullable DeviceScope scope) {
         super(selection.feederIds());
         this.fromStart = selection.fromStart();
         this.wholeShards = selection.wholeShards();
         this.listener = listener;
+        this.scope = scope;
         this.batchListener = batchListener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
@@ -128,6 +135,12 @@ public final class EventSubscription extends Subscription {
      */
     boolean sharesCommandStreams() {
         return getMarketIds().size() != 1;
+    }
+
+    /** Returns the devices of a gateway's client, or null if the token alone selects the devices. */
+    @Nullable
+    DeviceScope getScope() {
+        return scope;
     }
 
     /** Returns whether the subscription selects all of the token's events, as a gateway's feed does. */

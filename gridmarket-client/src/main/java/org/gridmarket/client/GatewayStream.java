@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.v1.GatewayRequest;
 import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.GatewayServiceGrpc;
@@ -315,7 +316,7 @@ final class GatewayStream implements CommandPath {
             this.address = address;
             grpcCall = connections.startCall(
                     address,
-                    Connections.createHeaders(token),
+                    Tokens.createHeaders(token),
                     GatewayServiceGrpc.getTradeMethod(),
                     CallOptions.DEFAULT,
                     this);

@@ -1,6 +1,7 @@
 package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class GridClient implements AutoCloseable {
     private final Sessions sessions;
     private final String token;
     private final Supplier<ChangeOrigin> origins;
+    private final @Nullable DeviceScope feedScope;
     private final boolean ownsConnections;
 
     private GridClient(
@@ -33,7 +36,9 @@ public final class GridClient implements AutoCloseable {
             Sessions sessions,
             String token,
             Supplier<ChangeOrigin> origins,
+            @Nullable DeviceScope feedScope,
             boolean ownsConnections) {
+        this.feedScope = feedScope;
         this.routing = routing;
         this.locator = locator;
         this.sessions = sessions;
@@ -47,7 +52,7 @@ public final class GridClient implements AutoCloseable {
         Routing routing = new Routing(new Connections(options));
         DeviceLocator locator = new DeviceLocator(routing);
         return new GridClient(
-                routing, locator, new Sessions(routing, locator), options.token, ChangeOrigin::startNow, true);
+                routing, locator, new Sessions(routing, locator), options.token, ChangeOrigin::startNow, null, true);
     }
 
     /** Creates a client with the operator's token and the default options. */
@@ -57,12 +62,17 @@ public final class GridClient implements AutoCloseable {
 
     /** Returns a view under another token. It shares this client's connections and caches, and needs no closing. */
     public GridClient withToken(String otherToken) {
-        return new GridClient(routing, locator, sessions, otherToken, origins, false);
+        return new GridClient(routing, locator, sessions, otherToken, origins, feedScope, false);
+    }
+
+    /** Returns a view for a gateway, whose {@link #subscribeEventBatches} cover only {@code scope} and share the command streams. */
+    public GridClient withFeedScope(DeviceScope scope) {
+        return new GridClient(routing, locator, sessions, token, origins, scope, false);
     }
 
     /** Returns a view for a proxy, whose operator changes are ordered as of {@code origin}. */
     public GridClient withOrigin(ChangeOrigin origin) {
-        return new GridClient(routing, locator, sessions, token, () -> origin, false);
+        return new GridClient(routing, locator, sessions, token, () -> origin, feedScope, false);
     }
 
     /** Submits {@code request} with the device's next sequence, which the client looks up once and then counts. */
@@ -106,14 +116,15 @@ public final class GridClient implements AutoCloseable {
     }
 
     public EventSubscription subscribeEvents(EventSelection selection, EventListener listener) {
-        EventSubscription subscription = new EventSubscription(selection, listener, (shardId, events, watermark) -> {});
+        EventSubscription subscription =
+                new EventSubscription(selection, listener, (shardId, events, watermark) -> {}, null);
         sessions.subscribe(token, subscription);
         return subscription;
     }
 
     /** As {@link #subscribeEvents}, with whole batches. {@code listener} must not throw. */
     public EventSubscription subscribeEventBatches(EventSelection selection, EventBatchListener listener) {
-        EventSubscription subscription = new EventSubscription(selection, null, listener);
+        EventSubscription subscription = new EventSubscription(selection, null, listener, feedScope);
         sessions.subscribe(token, subscription);
         return subscription;
     }
@@ -162,6 +173,11 @@ public final class GridClient implements AutoCloseable {
     /** Returns whether this token's commands now go through a gateway. */
     public boolean usesGateway() {
         return sessions.getSession(token).usesGateway();
+    }
+
+    /** Returns the longest time for which this token's direct streams have been waiting to hear from a shard. */
+    public Duration getShardSilence() {
+        return Duration.ofNanos(sessions.getSession(token).getShardSilenceNanos());
     }
 
     /** Returns how often a node has refused a command for overload, over all tokens and counting each attempt. */

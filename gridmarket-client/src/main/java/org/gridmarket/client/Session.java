@@ -79,6 +79,10 @@ final class Session {
         return true;
     }
 
+    long getShardSilenceNanos() {
+        return router.getDirectPath().getMaxSilenceNanos();
+    }
+
     boolean usesGateway() {
         return router.usesGateway();
     }
@@ -118,6 +122,10 @@ final class Session {
         subscription.getMarketIds().forEach(table::getShardId);
         if (routing.getConnections().isClosed()) {
             throw ClientException.createClosed();
+        }
+        if (subscription instanceof EventSubscription feed && feed.getScope() != null) {
+            router.getDirectPath().addSharedFeed(feed, feed.getScope());
+            return;
         }
         boolean sharesStreams = subscription instanceof EventSubscription events
                 && events.sharesCommandStreams()

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.ChangeFeeds;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.Overloaded;
@@ -35,6 +36,7 @@ final class ShardStream {
     private final Target leader;
     private final CommandQueue queue = new CommandQueue();
     private final HeldCommands held = new HeldCommands();
+    private final SharedFeeds feeds;
     private final SendPacer pacer;
     private @Nullable TradeCall call;
 
@@ -42,6 +44,10 @@ final class ShardStream {
     private @Nullable Subscription subscription;
 
     private long silentSinceNanos;
+
+    /** Unlike {@link #silentSinceNanos}, a new call does not reset it. */
+    private long unansweredSinceNanos = System.nanoTime();
+
     private boolean flushScheduled;
     private boolean delivering;
 
@@ -49,6 +55,7 @@ final class ShardStream {
         this.group = group;
         this.connections = routing.getConnections();
         this.shardId = shardId;
+        this.feeds = new SharedFeeds(shardId);
         this.leader = routing.getLeader(shardId);
         this.pacer = new SendPacer(connections.getOptions().maxBatchDelay, System.nanoTime());
     }
@@ -111,7 +118,29 @@ final class ShardStream {
                 searchLeader();
             }
         }
+        if (queue.isEmpty() && !hasRequestedFeeds()) {
+            unansweredSinceNanos = nowNanos;
+        }
+        updateFeeds();
         flush();
+    }
+
+    /** Returns how long commands or shared feeds have waited to hear from the shard's leader. */
+    synchronized long getSilenceNanos(long nowNanos) {
+        return nowNanos - unansweredSinceNanos;
+    }
+
+    synchronized void updateFeeds() {
+        if (call != null && !(feeds.isEmpty() && group.getSharedFeeds().isEmpty())) {
+            ChangeFeeds change = feeds.update(group.getSharedFeeds());
+            if (change != null) {
+                call.sendFeeds(change);
+            }
+        }
+    }
+
+    private boolean hasRequestedFeeds() {
+        return !feeds.isEmpty() || group.getSharedFeeds().keySet().stream().anyMatch(feed -> feed.coversShard(shardId));
     }
 
     /** Ends the present call. Unanswered commands are sent again on the next one. */
@@ -120,6 +149,7 @@ final class ShardStream {
             call.cancel();
             call = null;
             queue.rewind();
+            feeds.clear();
         }
     }
 
@@ -154,6 +184,7 @@ final class ShardStream {
             synchronized (this) {
                 delivering = false;
                 silentSinceNanos = System.nanoTime();
+                unansweredSinceNanos = isCurrent(source) ? silentSinceNanos : unansweredSinceNanos;
                 flush();
             }
         }
@@ -174,7 +205,9 @@ final class ShardStream {
     }
 
     private void handleItem(TradeCall source, TradeItem item, @Nullable Subscription receiver) {
-        if (item.hasResult()) {
+        if (item.getFeedId() != 0) {
+            handleFeedItem(source, item);
+        } else if (item.hasResult()) {
             EventBatch batch = item.getResult().getDecisions();
             List<DecodedEvent> decisions = DecodedEvent.decodeBatch(batch);
             completeBatch(source, item.getResult(), CommandOutcomes.decode(item.getResult(), decisions));
@@ -194,6 +227,26 @@ final class ShardStream {
             handleOverload(source, item.getOverloaded());
         } else if (item.hasNotLeader()) {
             handleClose(source, Status.UNAVAILABLE);
+        }
+    }
+
+    private void handleFeedItem(TradeCall source, TradeItem item) {
+        EventSubscription feed;
+        synchronized (this) {
+            feed = feeds.find(item.getFeedId());
+        }
+        if (feed == null || (item.hasEvents() && feed.deliverBatch(shardId, item.getEvents()))) {
+            return;
+        }
+        Status status = Status.fromCodeValue(item.getFeedFailure().getCode())
+                .withDescription(item.getFeedFailure().getDescription());
+        if (!ClientException.isUnavailable(status)) {
+            feed.fail(ClientException.of(status));
+        }
+        synchronized (this) {
+            if (isCurrent(source)) {
+                source.sendFeeds(feeds.close(item.getFeedId()));
+            }
         }
     }
 
@@ -307,7 +360,7 @@ final class ShardStream {
 
     private void connect() {
         subscription = findRequestedSubscription();
-        if (subscription == null && queue.isEmpty()) {
+        if (subscription == null && queue.isEmpty() && !hasRequestedFeeds()) {
             return;
         }
         String address = leader.findAddress();
@@ -322,6 +375,7 @@ final class ShardStream {
             }
             silentSinceNanos = System.nanoTime();
             call = new TradeCall(this, connections, address, group.getToken(), open.build());
+            updateFeeds();
         }
     }
 
@@ -330,7 +384,7 @@ final class ShardStream {
     }
 
     private boolean isResponseExpected() {
-        return subscription != null || queue.hasBatchInFlight();
+        return subscription != null || !feeds.isEmpty() || queue.hasBatchInFlight();
     }
 
     private synchronized boolean isCurrent(TradeCall source) {

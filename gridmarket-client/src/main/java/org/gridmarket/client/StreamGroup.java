@@ -7,9 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.jspecify.annotations.Nullable;
 
-/** One stream per shard for one token. The streams carry commands, routed by feeder, and at most one subscription. */
+/** One stream per shard for one token. The streams carry commands, routed by feeder, at most one subscription, and a gateway's shared feeds. */
 final class StreamGroup implements CommandPath {
     private static final int NO_SHARD = -1;
 
@@ -24,6 +25,8 @@ final class StreamGroup implements CommandPath {
     private final LongAdder overloadRefusals;
     private final Map<Integer, ShardStream> streamsByShardId = new ConcurrentHashMap<>();
     private final Map<String, List<Unrouted>> unroutedByFeederId = new ConcurrentHashMap<>();
+    private final Map<EventSubscription, DeviceScope> sharedFeeds = new ConcurrentHashMap<>();
+    private volatile long maxSilenceNanos;
     private volatile @Nullable Subscription subscription;
     private long subscribedTableVersion;
 
@@ -46,6 +49,21 @@ final class StreamGroup implements CommandPath {
     @Nullable
     Subscription getSubscription() {
         return subscription;
+    }
+
+    Map<EventSubscription, DeviceScope> getSharedFeeds() {
+        return sharedFeeds;
+    }
+
+    long getMaxSilenceNanos() {
+        return maxSilenceNanos;
+    }
+
+    /** Starts to carry the events of {@code scope}, beside any number of other such feeds. */
+    synchronized void addSharedFeed(EventSubscription feed, DeviceScope scope) {
+        feed.assignShards(routing.getTable()).forEach(this::getStream);
+        sharedFeeds.put(feed, scope);
+        streamsByShardId.values().forEach(ShardStream::updateFeeds);
     }
 
     void countOverloadRefusals(int commandCount) {
@@ -95,6 +113,7 @@ final class StreamGroup implements CommandPath {
             return;
         }
         retryRequested = false;
+        sharedFeeds.keySet().forEach(feed -> feed.assignShards(table).forEach(this::getStream));
         commandTable = RoutingTable.EMPTY;
         Set<String> movedIds = table.findMovedMarketIds(previous);
         long nowNanos = System.nanoTime();
@@ -151,7 +170,16 @@ final class StreamGroup implements CommandPath {
     void maintain(long nowNanos) {
         followTable();
         maintainSubscription();
-        streamsByShardId.values().forEach(stream -> stream.maintain(nowNanos));
+        sharedFeeds.keySet().removeIf(feed -> feed.getCompletion().isDone());
+        long silenceNanos = 0;
+        for (ShardStream stream : streamsByShardId.values()) {
+            stream.maintain(nowNanos);
+            silenceNanos = Math.max(silenceNanos, stream.getSilenceNanos(nowNanos));
+        }
+        maxSilenceNanos = silenceNanos;
+        if (!sharedFeeds.isEmpty()) {
+            routing.refreshIfOlderThan(MAX_TABLE_AGE, token);
+        }
         if (tableRequested) {
             tableRequested = false;
             routing.refreshIfOlderThan(RoutedCall.RETRY_DELAY, token);

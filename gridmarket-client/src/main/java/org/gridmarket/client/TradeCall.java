@@ -5,6 +5,8 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import org.gridmarket.protocol.CommandBatchWriter;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.v1.ChangeFeeds;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.TradeRequest;
@@ -22,11 +24,7 @@ final class TradeCall extends ClientCall.Listener<TradeResponse> {
         this.stream = stream;
         this.address = address;
         call = connections.startCall(
-                address,
-                Connections.createHeaders(token),
-                TradingServiceGrpc.getTradeMethod(),
-                CallOptions.DEFAULT,
-                this);
+                address, Tokens.createHeaders(token), TradingServiceGrpc.getTradeMethod(), CallOptions.DEFAULT, this);
         call.sendMessage(TradeRequest.newBuilder().setOpen(open).build());
         call.request(1);
     }
@@ -42,6 +40,10 @@ final class TradeCall extends ClientCall.Listener<TradeResponse> {
         call.sendMessage(TradeRequest.newBuilder()
                 .setBatch(SubmitBatch.newBuilder().setBatchId(batch.id).setCommands(writer.finish()))
                 .build());
+    }
+
+    void sendFeeds(ChangeFeeds change) {
+        call.sendMessage(TradeRequest.newBuilder().setFeeds(change).build());
     }
 
     void cancel() {

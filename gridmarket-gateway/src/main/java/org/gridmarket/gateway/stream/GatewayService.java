@@ -19,11 +19,13 @@ import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 /** Opens the clients' streams, and sends their waiting responses at a common interval. */
 public final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase {
 
+    public static final int MAX_PENDING_COMMANDS = 1 << 19;
+
     static final int INTERVAL_MILLIS = 20;
 
     private static final int MAX_STREAMS_PER_TOKEN = 64;
     private static final int MAX_STREAMS_PER_ROLE = 2048;
-    private static final int MAX_PENDING_COMMANDS_PER_ROLE = 1 << 18;
+    private static final int MAX_PENDING_COMMANDS_PER_ROLE = MAX_PENDING_COMMANDS / 2;
     private static final long MAX_BUFFERED_BYTES_PER_TOKEN = 16L << 20;
     private static final long MAX_BUFFERED_BYTES_PER_ROLE = 256L << 20;
 

@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.stream;
 
+import com.google.common.primitives.Ints;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.HashSet;
@@ -190,7 +191,9 @@ final class ResponseSender {
 
     private void sendResponse() {
         GatewayResponse response = buffer.finish(builder -> {
-            builder.setBatchIntervalMillis(GatewayService.INTERVAL_MILLIS);
+            builder.setBatchIntervalMillis(GatewayService.INTERVAL_MILLIS)
+                    .setShardSilenceMillis(
+                            Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {
                 builder.setEventCursor(feed.formatCursor());
             }

@@ -11,8 +11,8 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates every gRPC call by its bearer token. It checks the token again for each message of a stream, in both
@@ -22,27 +22,25 @@ public final class TokenInterceptor implements ServerInterceptor {
     /** The call's bearer token, for a service that calls other nodes on the caller's behalf. */
     public static final Context.Key<String> SECRET_KEY = Context.key("gridmarket-token");
 
-    private static final Metadata.Key<String> AUTHORIZATION_HEADER =
-            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     private static final String SCHEME = "Bearer ";
     private static final Status INVALID_TOKEN =
             Status.UNAUTHENTICATED.withDescription("the bearer token is missing, unknown or revoked");
 
-    private final Supplier<Map<ByteString, Caller>> callersBySecretHash;
+    private final Function<ByteString, @Nullable Caller> callersBySecretHash;
 
-    public TokenInterceptor(Supplier<Map<ByteString, Caller>> callersBySecretHash) {
+    public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash) {
         this.callersBySecretHash = callersBySecretHash;
     }
 
     @Override
     public <I, O> ServerCall.Listener<I> interceptCall(
             ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-        String header = headers.get(AUTHORIZATION_HEADER);
+        String header = headers.get(Tokens.AUTHORIZATION_HEADER);
         String secret = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
                 ? header.substring(SCHEME.length()).strip()
                 : "";
         ByteString secretHash = Tokens.hashSecret(secret);
-        Caller caller = callersBySecretHash.get().get(secretHash);
+        Caller caller = callersBySecretHash.apply(secretHash);
         if (caller == null) {
             call.close(INVALID_TOKEN, new Metadata());
             return new ServerCall.Listener<>() {};
@@ -89,7 +87,7 @@ public final class TokenInterceptor implements ServerInterceptor {
         }
 
         private boolean closeIfRevoked() {
-            if (!revoked && !callersBySecretHash.get().containsKey(secretHash)) {
+            if (!revoked && callersBySecretHash.apply(secretHash) == null) {
                 revoked = true;
                 close(INVALID_TOKEN, new Metadata());
             }

@@ -2,6 +2,7 @@ package org.gridmarket.protocol.access;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
@@ -15,6 +16,9 @@ public final class Tokens {
     /** The name of the operator token that cluster creation writes to cluster.json. */
     public static final String INITIAL_TOKEN_NAME = "operator";
 
+    public static final Metadata.Key<String> AUTHORIZATION_HEADER =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
     private static final int MAX_DEVICE_ID_PREFIXES = 64;
     private static final int SECRET_BYTES = 32;
     private static final String SECRET_PREFIX = "gm_";
@@ -26,6 +30,12 @@ public final class Tokens {
         byte[] bytes = new byte[SECRET_BYTES];
         RANDOM.nextBytes(bytes);
         return SECRET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    public static Metadata createHeaders(String secret) {
+        Metadata headers = new Metadata();
+        headers.put(AUTHORIZATION_HEADER, "Bearer " + secret);
+        return headers;
     }
 
     public static ByteString hashSecret(String secret) {

@@ -41,6 +41,7 @@ final class ResponseComposer {
     private final ShardLeader leader;
     private final @Nullable EventSubscription events;
     private final @Nullable QuoteSubscription quotes;
+    private final StreamFeeds feeds;
     private final long subscriptionBytes;
     private final TradeResponse.Builder response = TradeResponse.newBuilder();
     private long budgetBytes;
@@ -48,6 +49,7 @@ final class ResponseComposer {
 
     ResponseComposer(ShardLeader leader, Caller caller, OpenStream request) {
         this.leader = leader;
+        this.feeds = new StreamFeeds(leader, caller);
         this.events =
                 request.hasEvents() ? new EventSubscription(caller.getScope(), request.getEvents(), leader) : null;
         this.quotes = request.getQuoteMarketIdsCount() > 0
@@ -57,18 +59,22 @@ final class ResponseComposer {
                 + (long) request.getEvents().getFeederIdsCount() * BYTES_PER_FEEDER_ID;
     }
 
+    StreamFeeds getFeeds() {
+        return feeds;
+    }
+
     ShardLeader getLeader() {
         return leader;
     }
 
     /** Estimates the memory that the subscriptions hold. */
     long estimateBytes() {
-        return subscriptionBytes;
+        return subscriptionBytes + feeds.estimateBytes();
     }
 
-    /** Returns whether the event subscription lags. Any thread may call it. */
+    /** Returns whether an event subscription lags. Any thread may call it. */
     boolean hasUnsentEvents() {
-        return events != null && events.getPosition() < leader.getPublishedPosition();
+        return (events != null && events.getPosition() < leader.getPublishedPosition()) || feeds.hasUnsentItems();
     }
 
     /**
@@ -91,6 +97,7 @@ final class ResponseComposer {
                 addReply(reader, reply);
             }
             addEvents(reader, publishedPosition, isTick);
+            feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
         if (quotes != null && isTick && !subscriptionsPaused) {
             response.addItems(TradeItem.newBuilder().setQuotes(quotes.readUpdates()));

@@ -10,6 +10,7 @@ final class StreamAccount {
     private final Caller caller;
     private final StreamResources resources;
     private long totalBytes;
+    private long subscriptionBytes;
     private long replyBytes;
     private long transportBytes;
     private boolean open;
@@ -20,10 +21,16 @@ final class StreamAccount {
     }
 
     /** Admits the stream, or throws {@code RESOURCE_EXHAUSTED}. */
-    synchronized void open(long subscriptionBytes) {
+    synchronized void open(long bytes) {
         open = true;
         resources.streamCounts().add(caller, 1);
-        addBytes(subscriptionBytes);
+        setSubscriptionBytes(bytes);
+    }
+
+    /** Throws {@code RESOURCE_EXHAUSTED} if the caller is then beyond a limit. */
+    synchronized void setSubscriptionBytes(long bytes) {
+        addBytes(bytes - subscriptionBytes);
+        subscriptionBytes = bytes;
         if (resources.streamCounts().isExhausted(caller)
                 || resources.retainedBytes().isExhausted(caller)) {
             close();

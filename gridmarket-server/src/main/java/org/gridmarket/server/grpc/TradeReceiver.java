@@ -40,8 +40,11 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
                 open(request);
             } else if (leader != null && request.hasBatch()) {
                 submitBatch(leader, request.getBatch());
+            } else if (leader != null && request.hasFeeds()) {
+                sender.changeFeeds(request.getFeeds());
             } else {
-                throw new InvalidInputException("a stream takes one 'open' request, and then only 'batch' requests");
+                throw new InvalidInputException(
+                        "a stream takes one 'open' request, and then only 'batch' and 'feeds' requests");
             }
             sender.requestNextMessage();
         } catch (RuntimeException exception) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.v1.ChangeFeeds;
 import org.gridmarket.protocol.v1.NotLeader;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.TradeItem;
@@ -61,6 +62,14 @@ final class TradeSender implements ShardLeader.Listener {
         composer = newComposer;
         tickPending.set(true);
         leader.addListener(this);
+        schedulePass();
+    }
+
+    void changeFeeds(ChangeFeeds change) {
+        ResponseComposer currentComposer = Objects.requireNonNull(composer);
+        currentComposer.getFeeds().applyChange(change);
+        account.setSubscriptionBytes(currentComposer.estimateBytes());
+        tickPending.set(true);
         schedulePass();
     }
 

@@ -10,6 +10,7 @@ import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.control.AddNodesRequest;
@@ -82,6 +83,10 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     public void callNode(NodeRequest request, StreamObserver<NodeResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
+            if (request.hasGatewayNodeId()) {
+                // Such a token would outlive the revocation of the operator's own.
+                throw new InvalidInputException("only a node may request a gateway token");
+            }
             MembershipChanges.requireMember(control.getView(), request.getNodeId());
             return nodes.sendRequest(request);
         });

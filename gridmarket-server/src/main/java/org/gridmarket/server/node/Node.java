@@ -3,6 +3,7 @@ package org.gridmarket.server.node;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -154,12 +155,17 @@ public final class Node {
 
     /** Creates the client through which the node acts for its callers. It has no token of its own. */
     private GridClient createClient() throws IOException {
-        return GridClient.create(ClientOptions.of(List.of(MemberAddresses.formatGrpcAddress(member)), "")
-                .withCaCertificate(tls == null ? null : Files.readString(tls.getAuthorityCertificateFile()))
-                .withOverloadRetries(false)
-                .withTimeout(GATEWAY_TIMEOUT)
+        return GridClient.create(createClientOptions()
                 .withChannelCustomizer(
                         channel -> channel.eventLoopGroup(eventLoops).channelType(NioSocketChannel.class)));
+    }
+
+    private ClientOptions createClientOptions() throws IOException {
+        return ClientOptions.of(List.of(MemberAddresses.formatGrpcAddress(member)), "")
+                .withCaCertificate(tls == null ? null : Files.readString(tls.getAuthorityCertificateFile()))
+                .withPath(ClientOptions.Path.DIRECT)
+                .withOverloadRetries(false)
+                .withTimeout(GATEWAY_TIMEOUT);
     }
 
     private void startGrpcServer(
@@ -173,12 +179,20 @@ public final class Node {
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control.createProposer(), shards))
                 .bindService());
-        services.add(new GatewayService(new NodeGatewayHost(client, rates), eventLoops).bindService());
+        EventLoop gatewayLoop = eventLoops.next();
+        GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);
+        GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()
+                .withEventLoop(gatewayLoop)
+                .withMaxPendingCommands(GatewayService.MAX_PENDING_COMMANDS)
+                .withChannelCustomizer(channel -> channel.intercept(credentials))));
+        services.add(new GatewayService(new NodeGatewayHost(gatewayClient, rates), gatewayLoop).bindService());
         addComponent(new GrpcServer(
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,
                 tls,
-                new TokenInterceptor(() -> cache.getView().getCallersBySecretHash()),
+                new TokenInterceptor(hash -> cache.getView()
+                        .getCallersBySecretHash()
+                        .getOrDefault(hash, nodeRequests.getGatewayTokens().findCaller(hash))),
                 rates,
                 services));
     }

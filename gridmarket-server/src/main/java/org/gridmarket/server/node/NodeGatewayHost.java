@@ -3,7 +3,6 @@ package org.gridmarket.server.node;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.stream.GatewayHost;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.server.grpc.CallerRates;
 
 /** Connects the gateway to the node that it runs in. */
@@ -19,7 +18,7 @@ final class NodeGatewayHost implements GatewayHost {
 
     @Override
     public GridClient getClient() {
-        return client.withToken(TokenInterceptor.SECRET_KEY.get());
+        return client.withFeedScope(Caller.getCurrent().getScope());
     }
 
     @Override

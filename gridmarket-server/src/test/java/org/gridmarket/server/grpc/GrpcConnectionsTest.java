@@ -63,7 +63,7 @@ class GrpcConnectionsTest {
                 .workerEventLoopGroup(group)
                 .channelFactory(connections::createServerChannel)
                 .intercept(connections)
-                .intercept(new TokenInterceptor(() -> CALLERS))
+                .intercept(new TokenInterceptor(CALLERS::get))
                 .addService(new RoutingServiceGrpc.RoutingServiceImplBase() {
                     @Override
                     public void getClock(GetClockRequest request, StreamObserver<GetClockResponse> observer) {
