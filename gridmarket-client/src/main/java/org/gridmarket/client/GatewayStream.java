@@ -193,8 +193,8 @@ final class GatewayStream implements CommandPath {
                 return;
             }
             List<PendingCommand> batch = queue.takeBatch();
-            pacer.recordBatch(batch.size(), nowNanos);
-            call.sendBatch(batch);
+            pacer.recordBatch(batch.size(), queue.canSend(), nowNanos);
+            call.sendBatch(batch, nowNanos);
         }
     }
 
@@ -280,7 +280,7 @@ final class GatewayStream implements CommandPath {
         long nowNanos = System.nanoTime();
         delivering = false;
         silenceDeadlineNanos = nowNanos + MAX_SILENCE_NANOS;
-        pacer.setRequestedInterval(response.getBatchIntervalMillis());
+        pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
         if (source == call && response.getShardSilenceMillis() > MAX_SHARD_SILENCE_MILLIS) {
             abandonGateway();
             return;
@@ -329,8 +329,8 @@ final class GatewayStream implements CommandPath {
                     .build());
         }
 
-        void sendBatch(List<PendingCommand> batch) {
-            GatewayRequest.Builder request = GatewayRequest.newBuilder();
+        void sendBatch(List<PendingCommand> batch, long nowNanos) {
+            GatewayRequest.Builder request = GatewayRequest.newBuilder().setSendNanos(nowNanos);
             for (PendingCommand pending : batch) {
                 writer.add(pending.command());
                 request.addFeederIds(pending.feederId());

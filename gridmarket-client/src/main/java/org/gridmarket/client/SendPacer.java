@@ -3,47 +3,62 @@ package org.gridmarket.client;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.Rounds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a stream may send its next batch. It is not thread-safe.
  *
- * <p>After a batch of n commands the stream waits 4n milliseconds, up to the interval that the leader requests, or the
- * maximum delay if that is shorter. Below 250 commands/s
- * batches therefore shrink to single commands that do not wait, and above it they grow until the wait reaches its limit.
+ * <p>Batches leave once in a round, timed to arrive just before the node needs them. While the node asks for its shortest
+ * interval it has spare CPU, and a stream waits at most 4 ms for each command of its last batch: an idle one not at all.
  */
 final class SendPacer {
+
     private static final long DELAY_PER_COMMAND_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final int INITIAL_INTERVAL_MILLIS = 10;
+    private static final long IDLE_NODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** One delayed batch moves the phase by this fraction of its delay. */
+    private static final int PHASE_GAIN_DIVISOR = 8;
 
     private final long maxDelayNanos;
-    private long intervalNanos;
-    private long nextBatchNanos;
+    private Rounds rounds = new Rounds(0, IDLE_NODE_INTERVAL_NANOS);
+    private long idleEndNanos;
+    private @Nullable Long nextBatchNanos;
     private long resumeNanos;
 
     SendPacer(Duration maxDelay, long nowNanos) {
         maxDelayNanos = maxDelay.toNanos();
-        nextBatchNanos = nowNanos;
+        idleEndNanos = nowNanos;
         resumeNanos = nowNanos;
-        setRequestedInterval(INITIAL_INTERVAL_MILLIS);
     }
 
-    /** Sets the interval that the leader requests. The value 0 requests nothing. */
-    void setRequestedInterval(int intervalMillis) {
-        if (intervalMillis > 0) {
-            intervalNanos = Math.min(maxDelayNanos, TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+    /** Follows the node's interval and phase. A value of 0 requests nothing. */
+    void adoptRounds(int intervalMillis, long idealSendNanos) {
+        if (intervalMillis > 0 && idealSendNanos != 0) {
+            long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+            // A longer interval starts from the old start that is nearest to the ideal.
+            long errorNanos = new Rounds(rounds.originNanos(), Math.min(intervalNanos, rounds.intervalNanos()))
+                    .computePhase(idealSendNanos);
+            rounds = new Rounds(idealSendNanos - errorNanos + errorNanos / PHASE_GAIN_DIVISOR, intervalNanos);
         }
     }
 
-    /** Returns the wait before the next batch, or 0. A batch that can grow no further waits only for an overload. */
+    /** Returns the wait of a batch that has commands, or 0. One that can grow no further waits only for an overload. */
     long computeWaitNanos(boolean batchComplete, long nowNanos) {
+        if (nextBatchNanos == null) {
+            long waitNanos = Math.min(maxDelayNanos, rounds.findNextStart(nowNanos) - nowNanos);
+            nextBatchNanos = nowNanos
+                    + (rounds.intervalNanos() > IDLE_NODE_INTERVAL_NANOS
+                            ? waitNanos
+                            : Math.min(waitNanos, idleEndNanos - nowNanos));
+        }
         return Math.max(0, Math.max(resumeNanos - nowNanos, batchComplete ? 0 : nextBatchNanos - nowNanos));
     }
 
-    /** Starts the next wait. A full batch that left before the present wait ended does not extend it. */
-    void recordBatch(int commandCount, long nowNanos) {
-        if (nowNanos - nextBatchNanos >= 0) {
-            nextBatchNanos = nowNanos + Math.min(intervalNanos, commandCount * DELAY_PER_COMMAND_NANOS);
-        }
+    /** @param hasMore whether commands remain, which then keep their time to leave */
+    void recordBatch(int commandCount, boolean hasMore, long nowNanos) {
+        idleEndNanos = nowNanos + commandCount * DELAY_PER_COMMAND_NANOS;
+        nextBatchNanos = hasMore ? nextBatchNanos : null;
     }
 
     void recordOverload(int retryAfterMillis, long nowNanos) {

@@ -87,8 +87,12 @@ final class ShardStream {
     synchronized void enqueue(PendingCommand command) {
         if (held.containsFeeder(command.feederId())) {
             held.add(command);
-        } else if (queue.add(command) && (!flushScheduled || queue.isNextBatchComplete())) {
-            connections.schedule(this::flush, 0);
+        } else if (queue.add(command)) {
+            if (queue.isNextBatchComplete()) {
+                connections.schedule(this::flush, 0);
+            } else {
+                scheduleFlush(pacer.computeWaitNanos(false, System.nanoTime()));
+            }
         }
     }
 
@@ -273,7 +277,7 @@ final class ShardStream {
         if (results.size() != batch.commands.size()) {
             throw new IllegalStateException(results.size() + " outcomes for " + batch.commands.size() + " commands");
         }
-        pacer.setRequestedInterval(result.getBatchIntervalMillis());
+        pacer.adoptRounds(result.getBatchIntervalMillis(), result.getIdealSendNanos());
         boolean gapsExpected = queue.followsRejection(batch);
         List<PendingCommand> retries = new ArrayList<>();
         for (int index = batch.expiredCount; index < answered.length; index++) {
@@ -336,8 +340,8 @@ final class ShardStream {
                 silentSinceNanos = nowNanos;
             }
             CommandQueue.Batch batch = queue.takeNext();
-            pacer.recordBatch(batch.commands.size(), nowNanos);
-            call.sendBatch(batch);
+            pacer.recordBatch(batch.commands.size(), queue.canSend(), nowNanos);
+            call.sendBatch(batch, nowNanos);
         }
     }
 

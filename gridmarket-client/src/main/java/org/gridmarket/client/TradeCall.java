@@ -33,12 +33,15 @@ final class TradeCall extends ClientCall.Listener<TradeResponse> {
         return address;
     }
 
-    void sendBatch(CommandQueue.Batch batch) {
+    void sendBatch(CommandQueue.Batch batch, long nowNanos) {
         for (PendingCommand pending : batch.commands) {
             writer.add(pending.command());
         }
         call.sendMessage(TradeRequest.newBuilder()
-                .setBatch(SubmitBatch.newBuilder().setBatchId(batch.id).setCommands(writer.finish()))
+                .setBatch(SubmitBatch.newBuilder()
+                        .setBatchId(batch.id)
+                        .setCommands(writer.finish())
+                        .setSendNanos(nowNanos))
                 .build());
     }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.shard.clock.ManualTime;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,7 @@ class SequencerTest {
 
     @Test
     void decidesATenfoldHerdWithinCapacityInFewEntries() {
+        log.cpuUtilization = 0.5;
         runLoad(2000, 4);
         int entryCountBefore = log.entryCount;
         runLoad(10_000, 40);
@@ -85,32 +87,30 @@ class SequencerTest {
         log.cpuUtilization = 0.9;
         runLoad(10_000, 4);
 
-        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount / 2, idleEntryCount * 4 / 5);
+        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount / 5, idleEntryCount / 3);
     }
 
     @Test
-    void givesEachBatchOfAPacedClientOneEntryWithoutDelayDespiteJitter() {
-        runLoad(1000, 4);
-        assertThat(sequencer.getBatchIntervalNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(10));
+    void givesEachBatchOfAPacedClientOneEntryAtTheStartOfItsRound() {
         log.cpuUtilization = 0.9;
-        runLoad(1000, 4);
-        int intervalMillis = (int) TimeUnit.NANOSECONDS.toMillis(sequencer.getBatchIntervalNanos());
-        assertThat(intervalMillis).isGreaterThan(30);
-        for (int index = 0; index < 20; index++) {
-            runLoad(intervalMillis, 0);
-            offerBatch("warm-up", 200);
-        }
-        runLoad(intervalMillis, 0);
+        runLoad(2000, 4);
+        Rounds rounds = log.getRounds();
+        assertThat(rounds.getIntervalMillis()).isGreaterThan(30);
+        runLoad(
+                (int) TimeUnit.NANOSECONDS.toMillis(
+                                rounds.findNextStart(time.getMonotonicNanos()) - time.getMonotonicNanos())
+                        + rounds.getIntervalMillis(),
+                0);
         int entryCountBefore = log.entryCount;
 
-        int[] jitterMillis = {0, 7, -14, 7, 0};
+        int[] jitterMillis = {0, -2, 1, 1, 0};
         for (int index = 0; index < 100; index++) {
             offerBatch("paced", 200);
-            runLoad(intervalMillis + jitterMillis[index % jitterMillis.length], 0);
+            runLoad(rounds.getIntervalMillis() + jitterMillis[index % jitterMillis.length], 0);
         }
 
         assertThat(log.entryCount - entryCountBefore).isEqualTo(100);
-        assertThat(maxLatencyMillis).containsEntry("paced", COMMIT_MILLIS + 4);
+        assertThat(maxLatencyMillis).containsEntry("paced", 2 + COMMIT_MILLIS + 4);
         assertThat(log.maxQuoteAgeMillis).isLessThan(300);
     }
 
@@ -208,11 +208,13 @@ class SequencerTest {
         private int entryCount;
         private long tickCostMillis;
         private long commitMillis = COMMIT_MILLIS;
+        private final RoundClock roundClock = new RoundClock();
         private double cpuUtilization;
 
         @Override
-        public double getCpuUtilization() {
-            return cpuUtilization;
+        public Rounds getRounds() {
+            roundClock.update(cpuUtilization, time.getMonotonicMillis(), time.getMonotonicNanos());
+            return roundClock.getRounds();
         }
 
         @Override

@@ -16,6 +16,7 @@ record NodeContext(
         ClockExchange clockExchange,
         TimeSource time,
         CpuMeter cpu,
+        RoundClock roundClock,
         StandbyPolicy standbyPolicy,
         ScheduledExecutorService scheduler,
         ShardObserver observer,

@@ -11,6 +11,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
@@ -56,6 +57,7 @@ final class Sequencer {
     private @Nullable StateHash unloggedHash;
     private @Nullable Future<?> wakeUp;
     private long wakeUpNanos = NEVER;
+    private long nextEntryNanos;
     private long nextTickNanos;
     private long lastBatchNanos;
     private long retryNanos;
@@ -72,10 +74,7 @@ final class Sequencer {
             return MarketShard.RULES_VERSION;
         }
 
-        /** Returns the node's recent share of its cores, from 0 to 1. */
-        default double getCpuUtilization() {
-            return 0;
-        }
+        Rounds getRounds();
 
         default DiskState getDiskState() {
             return DiskState.DISK_OK;
@@ -100,18 +99,18 @@ final class Sequencer {
     }
 
     synchronized boolean offerMessages(MessageBatch batch) {
-        return recordOffer(!stopped && messages.offer(batch), batch.getMessagesCount());
+        return recordOffer(!stopped && messages.offer(batch));
     }
 
     synchronized boolean offerOperations(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {
-        return recordOffer(!stopped && operations.offer(new OperationRequest(batch, result)), 1);
+        return recordOffer(!stopped && operations.offer(new OperationRequest(batch, result)));
     }
 
     synchronized boolean offerCommands(
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
         lastBatchNanos = time.getMonotonicNanos();
         Submission submission = new Submission(batch, commandCount, lastBatchNanos, outcome);
-        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(clientName, submission), commandCount);
+        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(clientName, submission));
     }
 
     /** A refused order is a stored decision too, so the last of the disk is kept for cancels. */
@@ -132,10 +131,6 @@ final class Sequencer {
     /** Puts {@code hash} in the next entry. */
     synchronized void logStateHash(StateHash hash) {
         unloggedHash = hash;
-    }
-
-    synchronized long getBatchIntervalNanos() {
-        return policy.getBatchIntervalNanos();
     }
 
     synchronized long getQueuedCommandCount() {
@@ -161,7 +156,6 @@ final class Sequencer {
                 - outcome.commandNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
-            policy.recordCpuUtilization(environment.getCpuUtilization());
         }
         if (proposal.commandCount > 0) {
             policy.recordCost(proposal.commandCount, outcome.commandNanos());
@@ -184,9 +178,8 @@ final class Sequencer {
         scheduleNextEntry();
     }
 
-    private boolean recordOffer(boolean admitted, int inputCount) {
+    private boolean recordOffer(boolean admitted) {
         if (admitted) {
-            policy.recordInputs(inputCount, time.getMonotonicNanos());
             scheduleNextEntry();
         }
         return admitted;
@@ -206,15 +199,10 @@ final class Sequencer {
         }
         boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
         boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
-        long latestNanos = policy.getLatestEntryNanos();
-        // Under load a tick waits for the next entry. One of its own would put the entries out of phase with the
-        // batches.
-        long dueNanos = Math.max(nextTickNanos, latestNanos);
+        long dueNanos = Math.max(nextTickNanos, nextEntryNanos);
         if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
             boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
-            // A batch has already waited in its client, so one that arrives near the nominal time waits no longer.
-            boolean hasTimelyBatch = lastBatchNanos >= policy.getEarliestEntryNanos();
-            dueNanos = isFull || hasTimelyBatch ? lastBatchNanos : latestNanos;
+            dueNanos = isFull ? lastBatchNanos : nextEntryNanos;
         }
         return Math.max(dueNanos, retryNanos);
     }
@@ -256,7 +244,7 @@ final class Sequencer {
             return null;
         }
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos);
-        policy.recordEntry(nowNanos);
+        nextEntryNanos = policy.findNextEntryNanos(environment.getRounds(), nowNanos);
         countInFlight(proposal, 1);
         return proposal;
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -83,6 +84,7 @@ public final class ShardHost implements AutoCloseable {
                 clockExchange,
                 time,
                 new CpuMeter(system::getProcessCpuTime, coreCount, System.nanoTime()),
+                new RoundClock(),
                 new StandbyPolicy(StandbyPolicy.readMaxCpuPercent(), coreCount, System.nanoTime()),
                 scheduler,
                 observer,
@@ -160,6 +162,10 @@ public final class ShardHost implements AutoCloseable {
         return nowMillis - (long) (clockSpeed * Math.max(0, runningMillis - CHANGE_AGE_TOLERANCE_MILLIS));
     }
 
+    public Rounds getRounds() {
+        return node.roundClock().getRounds();
+    }
+
     public MarketClock getClock() {
         return node.clock();
     }
@@ -179,6 +185,9 @@ public final class ShardHost implements AutoCloseable {
         long nowNanos = System.nanoTime();
         node.cpu().takeSample(nowNanos);
         node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
+        long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
+        node.roundClock()
+                .update(node.cpu().getUtilization(), commonMillis, node.time().getMonotonicNanos());
     }
 
     private void updateDiskStates() {

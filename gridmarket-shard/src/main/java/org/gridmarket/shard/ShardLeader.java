@@ -7,13 +7,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
-import org.gridmarket.shard.clock.TimeSource;
 import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +90,8 @@ public final class ShardLeader {
         return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
     }
 
-    /** Returns the time that a busy client should leave between its batches. */
-    public int getBatchIntervalMillis() {
-        return (int) (sequencer.getBatchIntervalNanos() / TimeSource.NANOS_PER_MILLI);
+    public Rounds getRounds() {
+        return node.roundClock().getRounds();
     }
 
     /** Counts a batch that was answered with a retry-after. */
@@ -178,8 +177,8 @@ public final class ShardLeader {
         }
 
         @Override
-        public double getCpuUtilization() {
-            return node.cpu().getUtilization();
+        public Rounds getRounds() {
+            return ShardLeader.this.getRounds();
         }
 
         @Override

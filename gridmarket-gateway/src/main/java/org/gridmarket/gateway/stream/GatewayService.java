@@ -16,12 +16,10 @@ import org.gridmarket.protocol.v1.GatewayRequest;
 import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 
-/** Opens the clients' streams, and sends their waiting responses at a common interval. */
+/** Opens the clients' streams, and sends their waiting responses in each round. */
 public final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplBase {
 
     public static final int MAX_PENDING_COMMANDS = 1 << 19;
-
-    static final int INTERVAL_MILLIS = 20;
 
     private static final int MAX_STREAMS_PER_TOKEN = 64;
     private static final int MAX_STREAMS_PER_ROLE = 2048;
@@ -72,7 +70,9 @@ public final class GatewayService extends GatewayServiceGrpc.GatewayServiceImplB
     @SuppressWarnings("FutureReturnValueIgnored") // A sender handles its own failures.
     private void scheduleRound() {
         if (!senders.isEmpty() && roundScheduled.compareAndSet(false, true)) {
-            executor.schedule(this::runRound, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            long nowNanos = System.nanoTime();
+            executor.schedule(
+                    this::runRound, host.getRounds().findNextStart(nowNanos) - nowNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -73,6 +73,7 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
 
     private void submitBatch(GatewayRequest request) {
         caller.requireTrader();
+        sender.setPacing(host.getRounds().getGatewayArrivals(), request.getSendNanos());
         CommandBatchReader reader = new CommandBatchReader(request.getCommands());
         int count = reader.getCount();
         if (request.getFeederIdsCount() != 0 && request.getFeederIdsCount() != count) {

@@ -20,6 +20,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.GatewayResponse;
@@ -52,6 +53,8 @@ final class ResponseSender {
     private long countedByteCount;
     private long transportByteCount;
     private long lastResponseNanos = System.nanoTime() - HEARTBEAT_NANOS;
+    private int intervalMillis;
+    private long idealSendNanos;
     private boolean flushScheduled;
     private boolean readingPaused;
     private boolean halfClosed;
@@ -123,6 +126,12 @@ final class ResponseSender {
         return batch;
     }
 
+    /** Tells the client, in the next response, when the request that has just arrived should have left. */
+    synchronized void setPacing(Rounds arrivals, long sendNanos) {
+        intervalMillis = arrivals.getIntervalMillis();
+        idealSendNanos = arrivals.computeIdealSendNanos(sendNanos);
+    }
+
     synchronized void addResult(Batch batch, long commandNumber, CommandResult result) {
         if (!ended) {
             buffer.addResult(commandNumber, result);
@@ -191,13 +200,15 @@ final class ResponseSender {
 
     private void sendResponse() {
         GatewayResponse response = buffer.finish(builder -> {
-            builder.setBatchIntervalMillis(GatewayService.INTERVAL_MILLIS)
+            builder.setBatchIntervalMillis(intervalMillis)
+                    .setIdealSendNanos(idealSendNanos)
                     .setShardSilenceMillis(
                             Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {
                 builder.setEventCursor(feed.formatCursor());
             }
         });
+        idealSendNanos = 0;
         call.onNext(response);
         transportByteCount = call.isReady() ? 0 : response.getSerializedSize();
         lastResponseNanos = System.nanoTime();

@@ -89,7 +89,8 @@ final class EventSubscription {
                 events.add(eventPosition, bytes, offset, length);
             }
         };
-        while (nextPosition < limitPosition) {
+        while (nextPosition < limitPosition
+                && nextPosition >= state.getHistory().getRetainedPosition()) {
             EntryRecords entry = recentRecords.find(nextPosition);
             if (entry == null || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, collector)) {
                 break;

@@ -4,7 +4,7 @@ import org.gridmarket.shard.BatchOutcome;
 import org.jspecify.annotations.Nullable;
 
 /** The unsent answer to a batch. {@code outcome} is null if the batch was not admitted. */
-record Reply(long batchId, @Nullable BatchOutcome outcome) {
+record Reply(long batchId, long idealSendNanos, @Nullable BatchOutcome outcome) {
     private static final int OBJECT_BYTES = 256;
 
     /** Estimates the memory that the reply holds. Its decisions stay in the history until they are sent. */

@@ -119,7 +119,8 @@ final class ResponseComposer {
             item.setResult(BatchResult.newBuilder()
                     .setBatchId(reply.batchId())
                     .setDecisions(readDecisions(reader, outcome))
-                    .setBatchIntervalMillis(leader.getBatchIntervalMillis())
+                    .setBatchIntervalMillis(leader.getRounds().getIntervalMillis())
+                    .setIdealSendNanos(reply.idealSendNanos())
                     .addAllUndecided(listUndecided(outcome))
                     .setMinRoutingVersion(leader.getState().getMinRoutingVersion()));
         }

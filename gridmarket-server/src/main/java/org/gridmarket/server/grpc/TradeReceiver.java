@@ -83,13 +83,14 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
                 .addAllDeviceIdPrefixes(caller.getScope().prefixes())
                 .build();
         long batchId = batch.getBatchId();
+        long idealSendNanos = shardLeader.getRounds().getLeaderArrivals().computeIdealSendNanos(batch.getSendNanos());
         long arrivalNanos = System.nanoTime();
         // The callback is attached before the offer, so it runs on the apply thread, in the order of the log.
         CompletableFuture<BatchOutcome> future = new CompletableFuture<>();
         future.whenComplete((outcome, failure) -> {
             if (failure == null) {
                 rates.getMetrics().recordDecisions(caller, commandCount, System.nanoTime() - arrivalNanos);
-                sender.addReply(new Reply(batchId, outcome));
+                sender.addReply(new Reply(batchId, idealSendNanos, outcome));
             } else {
                 sender.fail(failure);
             }
@@ -100,7 +101,7 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
                 || !shardLeader.offerCommands(caller.name(), scopedBatch, commandCount, future)) {
             shardLeader.countRefusal(commandCount);
             rates.getMetrics().recordRefusals(caller, commandCount);
-            sender.addReply(new Reply(batchId, null));
+            sender.addReply(new Reply(batchId, idealSendNanos, null));
         }
     }
 }

@@ -185,7 +185,7 @@ public final class Node {
                 .withEventLoop(gatewayLoop)
                 .withMaxPendingCommands(GatewayService.MAX_PENDING_COMMANDS)
                 .withChannelCustomizer(channel -> channel.intercept(credentials))));
-        services.add(new GatewayService(new NodeGatewayHost(gatewayClient, rates), gatewayLoop).bindService());
+        services.add(new GatewayService(new NodeGatewayHost(gatewayClient, rates, shards), gatewayLoop).bindService());
         addComponent(new GrpcServer(
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,

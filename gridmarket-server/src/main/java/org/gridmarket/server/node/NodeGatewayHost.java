@@ -2,16 +2,20 @@ package org.gridmarket.server.node;
 
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.stream.GatewayHost;
+import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.server.grpc.CallerRates;
+import org.gridmarket.shard.ShardHost;
 
 /** Connects the gateway to the node that it runs in. */
 final class NodeGatewayHost implements GatewayHost {
 
     private final GridClient client;
     private final CallerRates rates;
+    private final ShardHost shards;
 
-    NodeGatewayHost(GridClient client, CallerRates rates) {
+    NodeGatewayHost(GridClient client, CallerRates rates, ShardHost shards) {
+        this.shards = shards;
         this.client = client;
         this.rates = rates;
     }
@@ -19,6 +23,11 @@ final class NodeGatewayHost implements GatewayHost {
     @Override
     public GridClient getClient() {
         return client.withFeedScope(Caller.getCurrent().getScope());
+    }
+
+    @Override
+    public Rounds getRounds() {
+        return shards.getRounds();
     }
 
     @Override

@@ -156,10 +156,8 @@ class MovesUnderLoadTest {
         client.send(TestCommands.createCommand(DEVICE_ID, 1), FEEDER_ID, repeat::complete);
         CommandResult.Decided decided = (CommandResult.Decided) repeat.join();
         assertThat(decided.repeated()).isTrue();
-        assertThat(decided.event())
-                .usingRecursiveComparison()
-                .ignoringFields("position")
-                .isEqualTo(((CommandResult.Decided) results.element()).event());
+        assertThat(decided.event().getEncoding())
+                .isEqualTo(((CommandResult.Decided) results.element()).event().getEncoding());
         assertThat(client.submitNext(CommandRequest.cancel("absent", "none"), FEEDER_ID)
                         .join())
                 .isInstanceOf(CommandResult.UnknownDevice.class);
