@@ -1,5 +1,7 @@
 package org.gridmarket.client;
 
+import java.util.List;
+
 /** A way for one token's commands, and for at most one subscription, to reach the shards. */
 sealed interface CommandPath permits StreamGroup, GatewayStream {
 
@@ -15,4 +17,7 @@ sealed interface CommandPath permits StreamGroup, GatewayStream {
     boolean isDelivering();
 
     boolean hasCommands();
+
+    /** Detaches the subscription, and removes and returns the unanswered commands, in order. */
+    List<PendingCommand> removeAll();
 }

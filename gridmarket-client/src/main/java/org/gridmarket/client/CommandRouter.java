@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Sends one token's commands, and its main event subscription, directly or through a gateway. It is thread-safe.
  *
  * <p>During a change of path, new commands wait here until the old path has answered its own. That keeps each device's
- * commands in order, and sends none twice.
+ * commands in order, and usually sends none twice.
  */
 final class CommandRouter {
 
-    /** After this long, a change to the direct path takes the unanswered commands along, and one to a gateway is given up. */
+    /** After this long, the unanswered commands are sent again on the new path. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Routing routing;
@@ -75,7 +75,6 @@ final class CommandRouter {
     }
 
     synchronized void close() {
-        closeGateway();
         usePath(direct);
         direct.close();
     }
@@ -94,64 +93,50 @@ final class CommandRouter {
         RoutingTable table = routing.getTable();
         boolean prefersGateway = policy.prefersGateway(table, usesGateway(), nowNanos)
                 && (subscription == null || subscription.coversAll(table));
-        if (usesGateway()) {
-            if (!prefersGateway || drainEndNanos != null) {
-                moveToDirectPath(nowNanos);
-            }
-        } else if (prefersGateway) {
-            moveToGateway(nowNanos);
-        } else if (gateway != null) {
-            closeGateway();
-            usePath(direct);
-        }
-    }
-
-    private void moveToDirectPath(long nowNanos) {
-        if (isDrainOver(nowNanos) || !current.hasCommands() || (gateway != null && gateway.hasFailed())) {
-            closeGateway();
-            if (!current.isDelivering()) {
-                usePath(direct);
-            }
-        }
-    }
-
-    private void moveToGateway(long nowNanos) {
-        if (gateway == null) {
+        if (prefersGateway && gateway == null) {
             gateway = new GatewayStream(routing, token, overloadRefusals);
         }
-        if (drainEndNanos == null && !gateway.isReady()) {
-            return;
-        }
-        boolean isOver = isDrainOver(nowNanos);
-        if (!direct.hasCommands()) {
-            direct.detachSubscription();
-            // A delivery can route a command again, so the commands are checked once more after it.
-            if (!direct.isDelivering() && !direct.hasCommands()) {
-                usePath(gateway);
-                return;
+        if (usesGateway() && (!prefersGateway || drainEndNanos != null)) {
+            changePath(direct, nowNanos);
+        } else if (!usesGateway() && gateway != null) {
+            if (drainEndNanos != null || (prefersGateway && gateway.isReady())) {
+                changePath(gateway, nowNanos);
+            } else if (!prefersGateway) {
+                closeGateway();
             }
-        }
-        if (isOver) {
-            policy.recordGatewayFailure(nowNanos);
         }
     }
 
-    /** Starts the drain if need be, and returns whether its time is up. */
-    private boolean isDrainOver(long nowNanos) {
+    /** Runs one step of the change, which once begun is always completed. */
+    private void changePath(CommandPath next, long nowNanos) {
         if (drainEndNanos == null) {
             drainEndNanos = nowNanos + MAX_DRAIN_NANOS;
         }
-        return nowNanos - drainEndNanos >= 0;
+        if (nowNanos - drainEndNanos >= 0 || !current.hasCommands()) {
+            takeCommands(current);
+            if (!current.isDelivering()) {
+                // A delivery can have routed a command again.
+                takeCommands(current);
+                usePath(next);
+            }
+        }
+    }
+
+    private void takeCommands(CommandPath path) {
+        Lists.reverse(path.removeAll()).forEach(waiting::addFirst);
     }
 
     private void closeGateway() {
         if (gateway != null) {
-            Lists.reverse(gateway.close()).forEach(waiting::addFirst);
+            takeCommands(gateway);
             gateway = null;
         }
     }
 
     private void usePath(CommandPath path) {
+        if (path == direct) {
+            closeGateway();
+        }
         current = path;
         drainEndNanos = null;
         if (subscription != null) {

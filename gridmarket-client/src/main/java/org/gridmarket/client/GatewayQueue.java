@@ -22,14 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayQueue {
 
-    private static final int MIN_WINDOW = 256;
+    private static final int MIN_WINDOW = 128;
     private static final int DECISIONS_PER_WINDOW_INCREMENT = 8;
 
     private final Deque<PendingCommand> unsent = new ArrayDeque<>();
     private final Long2ObjectMap<PendingCommand> inFlightByNumber = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<PendingCommand>> blockedByDeviceId = new HashMap<>();
     private long nextNumber;
+    private long lastAnsweredNumber;
     private long retryNanos;
+
+    /** The first command sent since the window was last halved. The refusal of an earlier one says nothing new. */
+    private long windowStartNumber;
 
     /** Halves at an overload, so that the retries of a long queue do not add to it. */
     private double window = WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT;
@@ -69,6 +73,7 @@ final class GatewayQueue {
         if (blockedByDeviceId.isEmpty()) {
             window = Math.min(WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT, window + 1.0 / DECISIONS_PER_WINDOW_INCREMENT);
         }
+        lastAnsweredNumber = number;
         return inFlightByNumber.remove(number);
     }
 
@@ -76,7 +81,10 @@ final class GatewayQueue {
     void block(PendingCommand command, long earliestNanos) {
         if (blockedByDeviceId.isEmpty()) {
             retryNanos = earliestNanos;
-            window = Math.max(MIN_WINDOW, inFlightByNumber.size() / 2);
+        }
+        if (lastAnsweredNumber >= windowStartNumber) {
+            windowStartNumber = nextNumber;
+            window = Math.max(MIN_WINDOW, Math.min(window, inFlightByNumber.size()) / 2);
         }
         blockedByDeviceId
                 .computeIfAbsent(command.command().deviceId(), id -> new ArrayList<>())
@@ -114,6 +122,7 @@ final class GatewayQueue {
         inFlightByNumber.clear();
         blockedByDeviceId.clear();
         nextNumber = 0;
+        windowStartNumber = 0;
         prepend(commands, System.nanoTime());
     }
 

@@ -56,7 +56,10 @@ final class GatewayStream implements CommandPath {
     private @Nullable EventSubscription subscription;
     private long silenceDeadlineNanos;
     private long nextExpiryNanos = System.nanoTime();
+
+    /** Each failure doubles the timeouts, because in an overload every gateway is slow, and each move adds to the load. */
     private int failureCount;
+
     private boolean flushScheduled;
     private boolean delivering;
     private boolean closed;
@@ -121,8 +124,8 @@ final class GatewayStream implements CommandPath {
         return failureCount >= MAX_CONSECUTIVE_FAILURES;
     }
 
-    /** Ends the stream for good, and returns its unanswered commands in order. */
-    synchronized List<PendingCommand> close() {
+    @Override
+    public synchronized List<PendingCommand> removeAll() {
         closed = true;
         disconnect();
         return queue.removeAll();
@@ -163,7 +166,7 @@ final class GatewayStream implements CommandPath {
             Collections.shuffle(addresses);
             untriedAddresses.addAll(addresses);
         }
-        silenceDeadlineNanos = System.nanoTime() + MAX_CONNECT_NANOS;
+        silenceDeadlineNanos = System.nanoTime() + (MAX_CONNECT_NANOS << failureCount);
         call = new Call(untriedAddresses.getFirst());
         if (subscription != null) {
             call.sendCursor(subscription);
@@ -279,9 +282,9 @@ final class GatewayStream implements CommandPath {
     private synchronized void finishDelivery(Call source, GatewayResponse response) {
         long nowNanos = System.nanoTime();
         delivering = false;
-        silenceDeadlineNanos = nowNanos + MAX_SILENCE_NANOS;
+        silenceDeadlineNanos = nowNanos + (MAX_SILENCE_NANOS << failureCount);
         pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
-        if (source == call && response.getShardSilenceMillis() > MAX_SHARD_SILENCE_MILLIS) {
+        if (source == call && response.getShardSilenceMillis() > MAX_SHARD_SILENCE_MILLIS << failureCount) {
             abandonGateway();
             return;
         }

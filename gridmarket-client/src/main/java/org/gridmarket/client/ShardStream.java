@@ -157,11 +157,16 @@ final class ShardStream {
         }
     }
 
+    synchronized List<PendingCommand> removeAll() {
+        disconnect();
+        List<PendingCommand> commands = queue.removeAll();
+        commands.addAll(held.removeAll());
+        return commands;
+    }
+
     /** Fails every unanswered command, and the group's subscription. */
     synchronized void fail(ClientException exception) {
-        disconnect();
-        PendingCommand.failAll(connections, queue.removeAll(), exception);
-        PendingCommand.failAll(connections, held.removeAll(), exception);
+        PendingCommand.failAll(connections, removeAll(), exception);
         Subscription failed = group.getSubscription();
         if (failed != null) {
             connections.runCallback(() -> failed.fail(exception));

@@ -148,6 +148,17 @@ final class StreamGroup implements CommandPath {
     }
 
     @Override
+    public synchronized List<PendingCommand> removeAll() {
+        detachSubscription();
+        List<PendingCommand> commands = new ArrayList<>();
+        streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeAll()));
+        unroutedByFeederId.values().forEach(waiting -> waiting.forEach(unrouted -> commands.add(unrouted.command())));
+        unroutedByFeederId.clear();
+        commands.sort(PendingCommand.compareBySubmission(System.nanoTime()));
+        return commands;
+    }
+
+    @Override
     public boolean isDelivering() {
         return streamsByShardId.values().stream().anyMatch(ShardStream::isDelivering);
     }
