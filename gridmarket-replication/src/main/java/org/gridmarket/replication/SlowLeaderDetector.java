@@ -7,13 +7,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Decides whether a follower would serve clients much better than its leader. Both rules compare the two replicas, so an
+ * Decides whether a follower would serve clients much better than its leader. All rules compare the two replicas, so an
  * overload or an expensive entry that delays all of them moves nothing. It is not thread-safe.
  *
  * <ul>
  *   <li>Lag: the leader has not completed an entry that the follower had completed {@code maxLag} ago.
  *   <li>Saturation: the leader's apply thread is busy, and the follower keeps up in a fraction of that time. Such a leader
  *       need not lag, because it proposes only what it can apply, and its clients queue instead.
+ *   <li>Slow machine: the leader keeps up, but a herd would saturate it, and for a long time the follower has been much faster.
  * </ul>
  */
 final class SlowLeaderDetector {
@@ -23,7 +24,17 @@ final class SlowLeaderDetector {
     /** In units of {@code maxLag}. It exceeds the delay with which a healthy follower starts an expensive entry. */
     private static final int SATURATION_WINDOW = 3;
 
-    /** Multiplies both windows for a follower that was recently a slow leader itself. */
+    /** A tenfold herd saturates such a leader. */
+    private static final double LOADED_UTILIZATION = 0.1;
+
+    /** Below {@link #MIN_APPLY_TIME_RATIO}, because the window is longer and a transfer costs less before a herd than in it. */
+    private static final double SLOW_MACHINE_RATIO = 2.5;
+
+    // Both are in units of maxLag.
+    private static final int SLOW_MACHINE_WINDOW = 20;
+    private static final int LOADED_REPORT_INTERVAL = 3;
+
+    /** Multiplies the lag and saturation windows for a follower that was recently a slow leader itself. */
     private static final int BACKOFF_WINDOW_FACTOR = 2;
 
     private final long maxLagNanos;
@@ -31,6 +42,8 @@ final class SlowLeaderDetector {
     private Progress previous = new Progress(0, 0);
     private long previousLastIndex;
     private long previousNanos;
+    private Progress intervalStart = previous;
+    private long intervalStartNanos;
 
     /**
      * A replica's counters at one instant.
@@ -53,6 +66,11 @@ final class SlowLeaderDetector {
         boolean isSuspect = leader.completedIndex() < previousLastIndex
                 || elapsedNanos > maxLagNanos / 2
                 || isSaturated(previous, leader, elapsedNanos);
+        if (nowNanos - intervalStartNanos >= LOADED_REPORT_INTERVAL * maxLagNanos) {
+            isSuspect |= computeUtilization(intervalStart, leader, nowNanos - intervalStartNanos) >= LOADED_UTILIZATION;
+            intervalStart = leader;
+            intervalStartNanos = nowNanos;
+        }
         previous = leader;
         previousLastIndex = lastIndex;
         previousNanos = nowNanos;
@@ -72,7 +90,8 @@ final class SlowLeaderDetector {
         if (lagStart == null) {
             return false;
         }
-        if (lagStart.getValue().follower().completedIndex() > leader.completedIndex()) {
+        if (lagStart.getValue().follower().completedIndex() > leader.completedIndex()
+                || (!isInBackoff && isMachineSlow(comparisons))) {
             return true;
         }
         Map.Entry<Long, Comparison> end = comparisons.lastEntry();
@@ -82,18 +101,50 @@ final class SlowLeaderDetector {
                 && hasMuchShorterApplyTime(start.getValue(), end.getValue());
     }
 
+    private boolean isMachineSlow(NavigableMap<Long, Comparison> comparisons) {
+        long endNanos = comparisons.lastKey();
+        Map.Entry<Long, Comparison> startEntry = comparisons.floorEntry(endNanos - SLOW_MACHINE_WINDOW * maxLagNanos);
+        if (startEntry == null) {
+            return false;
+        }
+        // One pause or expensive entry affects only one half.
+        Map.Entry<Long, Comparison> middleEntry =
+                comparisons.floorEntry(endNanos - SLOW_MACHINE_WINDOW * maxLagNanos / 2);
+        return isMachineSlow(startEntry, middleEntry) && isMachineSlow(middleEntry, comparisons.lastEntry());
+    }
+
+    private static boolean isMachineSlow(Map.Entry<Long, Comparison> startEntry, Map.Entry<Long, Comparison> endEntry) {
+        Comparison start = startEntry.getValue();
+        Comparison end = endEntry.getValue();
+        long elapsedNanos = endEntry.getKey() - startEntry.getKey();
+        double utilization = computeUtilization(start.leader(), end.leader(), elapsedNanos);
+        long entryCount = end.leader().completedIndex() - start.leader().completedIndex();
+        long followerEntryCount =
+                end.follower().completedIndex() - start.follower().completedIndex();
+        double followerUtilization = computeUtilization(start.follower(), end.follower(), elapsedNanos);
+        // A follower that loaded a snapshot has skipped entries, and one that restarted has a negative utilization.
+        return Math.abs(followerEntryCount - entryCount) < entryCount / 4
+                && followerUtilization > 0
+                && utilization >= Math.max(LOADED_UTILIZATION, SLOW_MACHINE_RATIO * followerUtilization)
+                && utilization < SATURATED_UTILIZATION;
+    }
+
     /** Drops the comparisons that are older than every window. */
     private NavigableMap<Long, Comparison> getComparisons(String followerId, long nowNanos) {
         NavigableMap<Long, Comparison> comparisons =
                 comparisonsByFollowerId.computeIfAbsent(followerId, id -> new TreeMap<>());
         comparisons
-                .headMap(nowNanos - (SATURATION_WINDOW + 1) * BACKOFF_WINDOW_FACTOR * maxLagNanos)
+                .headMap(nowNanos - (SLOW_MACHINE_WINDOW + 2 * LOADED_REPORT_INTERVAL) * maxLagNanos)
                 .clear();
         return comparisons;
     }
 
     private static boolean isSaturated(Progress start, Progress end, long elapsedNanos) {
-        return end.applyNanos() - start.applyNanos() >= SATURATED_UTILIZATION * elapsedNanos;
+        return computeUtilization(start, end, elapsedNanos) >= SATURATED_UTILIZATION;
+    }
+
+    private static double computeUtilization(Progress start, Progress end, long elapsedNanos) {
+        return (double) (end.applyNanos() - start.applyNanos()) / elapsedNanos;
     }
 
     private static boolean hasMuchShorterApplyTime(Comparison start, Comparison end) {

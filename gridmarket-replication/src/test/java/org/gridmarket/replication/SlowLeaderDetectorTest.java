@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,35 @@ class SlowLeaderDetectorTest {
     @Test
     void detectsSaturatedLeaderThatDoesNotLag() {
         assertThat(findDetectionMillis(SATURATED, HEALTHY_FOLLOWER, false)).hasValue(1200L);
+    }
+
+    @Test
+    void detectsSlowMachineBeforeItSaturates() {
+        LongFunction<Progress> slowLeader = millis -> createProgress(millis / 20, millis * 3 / 20);
+
+        assertThat(findDetectionMillis(slowLeader, HEALTHY_FOLLOWER, false)).hasValue(8000L);
+        assertThat(findDetectionMillis(slowLeader, HEALTHY_FOLLOWER, true)).isEmpty();
+        assertThat(findDetectionMillis(slowLeader, millis -> createProgress(millis / 60, millis / 20), false))
+                .isEmpty();
+    }
+
+    @Test
+    void ignoresSlightlySlowerOrNearlyIdleLeader() {
+        assertThat(findDetectionMillis(
+                        millis -> createProgress(millis / 20, millis * 11 / 100), HEALTHY_FOLLOWER, false))
+                .isEmpty();
+        assertThat(findDetectionMillis(HEALTHY_FOLLOWER, millis -> createProgress(millis / 20, millis / 200), false))
+                .isEmpty();
+    }
+
+    @Test
+    void loadedLeaderRequestsOccasionalReports() {
+        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
+
+        assertThat(LongStream.rangeClosed(1, 30)
+                        .filter(index ->
+                                detector.recordLeader(createProgress(index, 20 * index), index, 100_000_000 * index)))
+                .containsExactly(12L, 24L);
     }
 
     @Test
