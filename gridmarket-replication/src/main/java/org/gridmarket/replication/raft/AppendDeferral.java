@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>To Raft this is only a network delay, because each peer's requests keep their order. Thread-safe.
  */
-final class AppendDeferral {
+final class AppendDeferral<R> {
     /** Below the library's limit on requests in flight, so that a hedge can always send the newest entry. */
     static final int MAX_DEFERRED_REQUESTS = RaftSettings.MAX_APPEND_REQUESTS_IN_FLIGHT - 4;
     /** Bounds what a hedged entry queues behind. */
@@ -26,7 +27,8 @@ final class AppendDeferral {
 
     private final Function<Runnable, Future<?>> hedgeScheduler;
     private final LongSupplier durableIndex;
-    private final Map<String, Backlog> backlogsByPeerId = new HashMap<>();
+    private final BiConsumer<String, List<R>> transmitter;
+    private final Map<String, Backlog<R>> backlogsByPeerId = new HashMap<>();
     private List<String> followerIds = List.of();
     private @Nullable String standbyId;
     private @Nullable String primaryId;
@@ -37,41 +39,47 @@ final class AppendDeferral {
     private long acknowledgedIndex;
     private long deferredIndex;
 
-    private static final class Backlog {
-        final List<Runnable> transmissions = new ArrayList<>();
+    private static final class Backlog<R> {
+        final List<R> requests = new ArrayList<>();
         long sizeBytes;
     }
 
     /**
      * @param hedgeScheduler runs a task after the hedge delay
      * @param durableIndex returns the last index on the leader's own disk
+     * @param transmitter sends requests to a peer, in order
      */
-    AppendDeferral(Function<Runnable, Future<?>> hedgeScheduler, LongSupplier durableIndex) {
+    AppendDeferral(
+            Function<Runnable, Future<?>> hedgeScheduler,
+            LongSupplier durableIndex,
+            BiConsumer<String, List<R>> transmitter) {
         this.hedgeScheduler = hedgeScheduler;
         this.durableIndex = durableIndex;
+        this.transmitter = transmitter;
     }
 
-    /** Runs {@code transmission} of a request without entries now, after the peer's deferred ones. */
-    synchronized void sendNow(String peerId, Runnable transmission) {
-        Backlog backlog = backlogsByPeerId.remove(peerId);
+    /** Sends {@code request} now, after the peer's deferred ones. */
+    synchronized void sendNow(String peerId, R request) {
+        Backlog<R> backlog = backlogsByPeerId.remove(peerId);
         if (backlog != null) {
-            backlog.transmissions.forEach(Runnable::run);
+            backlog.requests.add(request);
         }
-        transmission.run();
+        transmitter.accept(peerId, backlog == null ? List.of(request) : backlog.requests);
     }
 
-    /** Runs {@code transmission} of the entries up to {@code lastIndex}, now or later. */
-    synchronized void sendEntries(String peerId, long lastIndex, int sizeBytes, Runnable transmission) {
-        Backlog backlog = backlogsByPeerId.computeIfAbsent(peerId, id -> new Backlog());
+    /** Sends {@code request}, which has the entries up to {@code lastIndex}, now or later. */
+    synchronized void sendEntries(String peerId, long lastIndex, int sizeBytes, R request) {
+        Backlog<R> backlog = backlogsByPeerId.getOrDefault(peerId, new Backlog<>());
         boolean isCatchingUp = lastIndex <= acknowledgedIndex;
-        boolean isFull = backlog.transmissions.size() >= MAX_DEFERRED_REQUESTS
-                || backlog.sizeBytes + sizeBytes > MAX_DEFERRED_BYTES;
+        boolean isFull =
+                backlog.requests.size() >= MAX_DEFERRED_REQUESTS || backlog.sizeBytes + sizeBytes > MAX_DEFERRED_BYTES;
         boolean isSecondary = primaryId != null && !primaryId.equals(peerId) && followerIds.contains(peerId);
         if (!isSecondary || isCatchingUp || isFull) {
-            sendNow(peerId, transmission);
+            sendNow(peerId, request);
             return;
         }
-        backlog.transmissions.add(transmission);
+        backlogsByPeerId.put(peerId, backlog);
+        backlog.requests.add(request);
         backlog.sizeBytes += sizeBytes;
         deferredIndex = lastIndex;
         if (hedgeTimer == null) {
@@ -101,7 +109,8 @@ final class AppendDeferral {
     synchronized void sendDeferred() {
         primaryId = null;
         cancelHedgeTimer();
-        List.copyOf(backlogsByPeerId.keySet()).forEach(peerId -> sendNow(peerId, () -> {}));
+        backlogsByPeerId.forEach((peerId, backlog) -> transmitter.accept(peerId, backlog.requests));
+        backlogsByPeerId.clear();
     }
 
     private void startHedgeTimer() {

@@ -63,7 +63,7 @@ public final class RaftEndpoint {
     /** Its queue is bounded by {@link #requestPermits} plus the library's limit on requests in flight. */
     private final ScheduledThreadPoolExecutor executor;
 
-    private final AppendDeferral deferral;
+    private final AppendDeferral<OutgoingRequest> deferral;
 
     private final LeaderMonitor leaderMonitor;
 
@@ -88,9 +88,10 @@ public final class RaftEndpoint {
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         this.leaderMonitor = new LeaderMonitor(context, executor, () -> node.isLeader(false));
-        this.deferral = new AppendDeferral(
+        this.deferral = new AppendDeferral<>(
                 hedge -> executor.schedule(hedge, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS),
-                () -> context.storage().getLastPosition().index());
+                () -> context.storage().getLastPosition().index(),
+                this::transmitRequests);
     }
 
     /** Returns this node if it leads, or else the leader that was heard within the election timeout. Takes no lock. */
@@ -139,17 +140,17 @@ public final class RaftEndpoint {
         LockSupport.unpark(sleepingThread);
         // The library gives a vote the adjusted election timeout, which can be zero.
         Duration responseTimeout = request instanceof RequestVoteRequest ? context.electionTimeout() : timeout;
-        Runnable transmission = () -> transmitRequest(peerId, request, responseTimeout, callback);
+        OutgoingRequest outgoing = new OutgoingRequest(request, responseTimeout, callback);
         if (!(request instanceof AppendEntriesRequest append)) {
             deferral.sendDeferred();
-            transmission.run();
+            transmitRequest(peerId, request, responseTimeout, callback);
         } else if (append.getEntriesCount() == 0) {
             logIndexesByFollowerId.put(peerId, append.getPrevLogIndex());
             deferral.setFollowerIds(listFollowerIds());
             deferral.setStandbyId(standbyId.get());
-            deferral.sendNow(peerId, transmission);
+            deferral.sendNow(peerId, outgoing);
         } else {
-            deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), transmission);
+            deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), outgoing);
         }
     }
 
@@ -175,6 +176,12 @@ public final class RaftEndpoint {
 
     private static long getLastIndex(AppendEntriesRequest append) {
         return append.getPrevLogIndex() + append.getEntriesCount();
+    }
+
+    private void transmitRequests(String peerId, List<OutgoingRequest> requests) {
+        for (OutgoingRequest request : OutgoingRequest.mergeAppends(requests)) {
+            transmitRequest(peerId, request.message(), request.timeout(), request.callback());
+        }
     }
 
     private void transmitRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {

@@ -13,7 +13,8 @@ class AppendDeferralTest {
     private final List<String> sentRequests = new ArrayList<>();
     private final List<FutureTask<?>> timers = new ArrayList<>();
     private long durableIndex = Long.MAX_VALUE;
-    private final AppendDeferral deferral = new AppendDeferral(this::addTimer, () -> durableIndex);
+    private final AppendDeferral<String> deferral = new AppendDeferral<>(
+            this::addTimer, () -> durableIndex, (peerId, requests) -> sentRequests.addAll(requests));
 
     @BeforeEach
     void makeFollowerAThePrimary() {
@@ -29,7 +30,7 @@ class AppendDeferralTest {
             deferral.recordAcknowledgment("a", index);
             expireTimers();
         }
-        deferral.sendNow("b", () -> sentRequests.add("heartbeat"));
+        deferral.sendNow("b", "heartbeat");
 
         assertThat(sentRequests).containsExactly("a2", "a3", "b2", "b3", "heartbeat");
     }
@@ -67,7 +68,7 @@ class AppendDeferralTest {
     @Test
     void defersNothingForAFollowerThatCatchesUp() {
         deferral.recordAcknowledgment("a", 50);
-        deferral.sendEntries("b", 20, 100, () -> sentRequests.add("b20"));
+        deferral.sendEntries("b", 20, 100, "b20");
 
         assertThat(sentRequests).containsExactly("b20");
     }
@@ -82,7 +83,7 @@ class AppendDeferralTest {
 
     private void sendEntry(long index, int sizeBytes) {
         for (String peerId : List.of("a", "b")) {
-            deferral.sendEntries(peerId, index, sizeBytes, () -> sentRequests.add(peerId + index));
+            deferral.sendEntries(peerId, index, sizeBytes, peerId + index);
         }
     }
 
