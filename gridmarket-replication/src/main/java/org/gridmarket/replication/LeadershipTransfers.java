@@ -111,6 +111,7 @@ final class LeadershipTransfers {
 
     private void checkProgress() {
         long nowNanos = System.nanoTime();
+        CoreAvailability.OF_THIS_PROCESS.sampleIfDue(nowNanos);
         Progress progress = getProgress();
         if (!node.isLeader(false)) {
             driver.reportEndedTerm();
@@ -139,8 +140,10 @@ final class LeadershipTransfers {
     }
 
     private void recordReport(String followerId, ProbeReport report) {
-        Progress follower =
-                new Progress(Math.min(report.getLastLogIndex(), report.getAppliedIndex()), report.getApplyNanos());
+        Progress follower = new Progress(
+                Math.min(report.getLastLogIndex(), report.getAppliedIndex()),
+                report.getApplyNanos(),
+                report.getApplyCostNanos());
         detector.recordFollower(followerId, follower, getProgress(), System.nanoTime());
         reportsByFollowerId.put(followerId, report);
         compareWithFollower(followerId, report);
@@ -198,6 +201,7 @@ final class LeadershipTransfers {
     private Progress getProgress() {
         return new Progress(
                 Math.min(context.storage().getLastPosition().index(), driver.readAppliedIndex()),
-                driver.getApplyNanos());
+                driver.getApplyNanos(),
+                driver.getApplyCostNanos());
     }
 }

@@ -195,6 +195,7 @@ final class RaftNode<C> {
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
+                .setApplyCostNanos(driver.getApplyCostNanos())
                 .setHasDeferredEntries(hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry()) {

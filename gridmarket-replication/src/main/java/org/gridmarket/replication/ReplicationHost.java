@@ -2,10 +2,8 @@ package org.gridmarket.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -29,8 +27,6 @@ import org.gridmarket.replication.transport.NodeTransport;
 /** Runs the replicas of one node over its transport. */
 public final class ReplicationHost implements AutoCloseable {
     private static final int MAX_CONCURRENT_PEER_READS = 64;
-    private static final OperatingSystemMXBean SYSTEM =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     /** The only one-way message of {@link ChannelType#RAFT}. */
     static final ByteString STARVATION_NOTICE = ByteString.EMPTY;
@@ -43,7 +39,8 @@ public final class ReplicationHost implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, Replica<?>> replicas = new ConcurrentHashMap<>();
     private final LeadershipBackoff backoff = new LeadershipBackoff();
-    private final StarvationDetector starvation = new StarvationDetector(System.nanoTime(), SYSTEM.getProcessCpuTime());
+    private final StarvationDetector starvation =
+            new StarvationDetector(System.nanoTime(), CpuCores.readProcessCpuNanos());
     private final Future<?> starvationChecks;
     private final Semaphore peerReadPermits = new Semaphore(MAX_CONCURRENT_PEER_READS);
     /** Bounded by {@link #peerReadPermits} plus a few snapshot tasks for each replica. It has no threads when idle. */
@@ -113,7 +110,7 @@ public final class ReplicationHost implements AutoCloseable {
      */
     private void checkStarvation() {
         long nowNanos = System.nanoTime();
-        if (starvation.recordSample(nowNanos, SYSTEM.getProcessCpuTime())) {
+        if (starvation.recordSample(nowNanos, CpuCores.readProcessCpuNanos())) {
             backoff.start(nowNanos);
             for (Replica<?> replica : replicas.values()) {
                 RaftNode<?> node = replica.findNode();
@@ -125,7 +122,7 @@ public final class ReplicationHost implements AutoCloseable {
     }
 
     private void handleStarvationNotice(String senderId) {
-        if (starvation.isHealthy(System.nanoTime(), SYSTEM.getProcessCpuTime())) {
+        if (starvation.isHealthy(System.nanoTime(), CpuCores.readProcessCpuNanos())) {
             streamNodes().forEach(node -> node.getLeaderMonitor().handleStarvation(senderId));
         }
     }

@@ -25,7 +25,7 @@ final class SlowLeaderDetector {
     private static final int SATURATION_WINDOW = 3;
 
     /** A tenfold herd saturates such a leader. */
-    private static final double LOADED_UTILIZATION = 0.1;
+    private static final double MIN_LOAD = 0.1;
 
     /** Below {@link #MIN_APPLY_TIME_RATIO}, because the window is longer and a transfer costs less before a herd than in it. */
     private static final double SLOW_MACHINE_RATIO = 2.5;
@@ -39,7 +39,7 @@ final class SlowLeaderDetector {
 
     private final long maxLagNanos;
     private final Map<String, NavigableMap<Long, Comparison>> comparisonsByFollowerId = new HashMap<>();
-    private Progress previous = new Progress(0, 0);
+    private Progress previous = new Progress(0, 0, 0);
     private long previousLastIndex;
     private long previousNanos;
     private Progress intervalStart = previous;
@@ -50,8 +50,10 @@ final class SlowLeaderDetector {
      *
      * @param completedIndex the last entry that is both durable and applied
      * @param applyNanos the total elapsed time inside the state machine, including the present entry
+     * @param costNanos the CPU time of the applied entries, divided by the {@link CoreAvailability}. Unlike {@code applyNanos},
+     *     it does not depend on the thread's priority, and it rises before the replica needs its whole share of the core
      */
-    record Progress(long completedIndex, long applyNanos) {}
+    record Progress(long completedIndex, long applyNanos, long costNanos) {}
 
     private record Comparison(Progress leader, Progress follower) {}
 
@@ -67,7 +69,7 @@ final class SlowLeaderDetector {
                 || elapsedNanos > maxLagNanos / 2
                 || isSaturated(previous, leader, elapsedNanos);
         if (nowNanos - intervalStartNanos >= LOADED_REPORT_INTERVAL * maxLagNanos) {
-            isSuspect |= computeUtilization(intervalStart, leader, nowNanos - intervalStartNanos) >= LOADED_UTILIZATION;
+            isSuspect |= computeLoad(intervalStart, leader, nowNanos - intervalStartNanos) >= MIN_LOAD;
             intervalStart = leader;
             intervalStartNanos = nowNanos;
         }
@@ -117,16 +119,16 @@ final class SlowLeaderDetector {
         Comparison start = startEntry.getValue();
         Comparison end = endEntry.getValue();
         long elapsedNanos = endEntry.getKey() - startEntry.getKey();
-        double utilization = computeUtilization(start.leader(), end.leader(), elapsedNanos);
+        double load = computeLoad(start.leader(), end.leader(), elapsedNanos);
         long entryCount = end.leader().completedIndex() - start.leader().completedIndex();
         long followerEntryCount =
                 end.follower().completedIndex() - start.follower().completedIndex();
-        double followerUtilization = computeUtilization(start.follower(), end.follower(), elapsedNanos);
-        // A follower that loaded a snapshot has skipped entries, and one that restarted has a negative utilization.
+        double followerLoad = computeLoad(start.follower(), end.follower(), elapsedNanos);
+        // A follower that loaded a snapshot has skipped entries, and one that restarted has a negative load.
         return Math.abs(followerEntryCount - entryCount) < entryCount / 4
-                && followerUtilization > 0
-                && utilization >= Math.max(LOADED_UTILIZATION, SLOW_MACHINE_RATIO * followerUtilization)
-                && utilization < SATURATED_UTILIZATION;
+                && followerLoad > 0
+                && load >= Math.max(MIN_LOAD, SLOW_MACHINE_RATIO * followerLoad)
+                && !isSaturated(start.leader(), end.leader(), elapsedNanos);
     }
 
     /** Drops the comparisons that are older than every window. */
@@ -140,11 +142,11 @@ final class SlowLeaderDetector {
     }
 
     private static boolean isSaturated(Progress start, Progress end, long elapsedNanos) {
-        return computeUtilization(start, end, elapsedNanos) >= SATURATED_UTILIZATION;
+        return end.applyNanos() - start.applyNanos() >= SATURATED_UTILIZATION * elapsedNanos;
     }
 
-    private static double computeUtilization(Progress start, Progress end, long elapsedNanos) {
-        return (double) (end.applyNanos() - start.applyNanos()) / elapsedNanos;
+    private static double computeLoad(Progress start, Progress end, long elapsedNanos) {
+        return (double) (end.costNanos() - start.costNanos()) / elapsedNanos;
     }
 
     private static boolean hasMuchShorterApplyTime(Comparison start, Comparison end) {

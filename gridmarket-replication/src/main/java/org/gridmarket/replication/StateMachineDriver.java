@@ -54,6 +54,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private final BusyTimer applyTimer = new BusyTimer();
+    private final AtomicLong applyCostNanos = new AtomicLong();
     private final DeferredApply deferred;
     /** Excludes the worker of {@link #deferred} while the library loads a snapshot. */
     private final Object stateLock = new Object();
@@ -103,6 +104,10 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     long readAppliedIndex() {
         libraryAppliedIndex.accumulateAndGet(node.getLastAppliedLogIndex(), Math::max);
         return getAppliedIndex();
+    }
+
+    long getApplyCostNanos() {
+        return applyCostNanos.get();
     }
 
     long getApplyNanos() {
@@ -227,6 +232,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
+        applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
         replayCost.recordEntry(position.index(), cpuNanos);
         applied = position;
     }

@@ -107,7 +107,8 @@ class SlowLeaderDetectorTest {
     }
 
     private static Progress createProgress(long completedIndex, long applyMillis) {
-        return new Progress(completedIndex, TimeUnit.MILLISECONDS.toNanos(applyMillis));
+        long applyNanos = TimeUnit.MILLISECONDS.toNanos(applyMillis);
+        return new Progress(completedIndex, applyNanos, applyNanos);
     }
 
     /** Compares every sample, which is the case most prone to a false detection. */

@@ -24,6 +24,7 @@ import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.replication.CpuCores;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
@@ -84,7 +85,14 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
 
     @Override
     public void getCpuTimes(GetCpuTimesRequest request, StreamObserver<CpuTimes> observer) {
-        runOperatorCall(observer, CpuCores::readTimes);
+        runOperatorCall(observer, () -> {
+            CpuCores.Times times = CpuCores.readTimes();
+            return CpuTimes.newBuilder()
+                    .addAllCoreIds(times.coreIds())
+                    .setBusyTicks(times.busyTicks())
+                    .setTotalTicks(times.totalTicks())
+                    .build();
+        });
     }
 
     @Override

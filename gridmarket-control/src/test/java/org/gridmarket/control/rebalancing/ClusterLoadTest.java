@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Set;
-import org.gridmarket.protocol.control.CpuTimes;
 import org.junit.jupiter.api.Test;
 
 class ClusterLoadTest {
@@ -30,16 +29,6 @@ class ClusterLoadTest {
         assertThat(estimateCapacities(1000, List.of(createMachine(1, 0.05), createMachine(2, 0.2))))
                 .containsExactly(1, 1);
         assertThat(estimateCapacities(1000, List.of())).containsExactly(1, 1);
-    }
-
-    @Test
-    void stealTimeIsBusyAndOtherCoresAndGuestTimeDoNotCount() {
-        CpuTimes times = CpuCores.parseTimes(
-                List.of("cpu  9 9 9 9 9 9 9 9 9 9", "cpu1 1 2 4 8 16 32 64 128 256 512", "cpu10 9 9 9 9 9 9 9 9 9 9"),
-                List.of(1));
-
-        assertThat(times.getTotalTicks()).isEqualTo(255);
-        assertThat(times.getBusyTicks()).isEqualTo(255 - 8 - 16);
     }
 
     private static MachineLoad createMachine(int shardId, double utilization) {

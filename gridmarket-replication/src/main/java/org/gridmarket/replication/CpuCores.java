@@ -1,14 +1,14 @@
-package org.gridmarket.control.rebalancing;
+package org.gridmarket.replication;
 
-import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.protocol.control.CpuTimes;
+import org.slf4j.LoggerFactory;
 
 /** Reads which cores this process may use, and how busy they are. It needs Linux. */
 public final class CpuCores {
@@ -21,7 +21,19 @@ public final class CpuCores {
     private static final int IO_WAIT_COLUMN = 5;
     private static final int STEAL_COLUMN = 8;
 
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    /** The kernel's counters, summed over {@code coreIds}. Steal time counts as busy. */
+    public record Times(List<Integer> coreIds, long busyTicks, long totalTicks) {
+        static final Times UNKNOWN = new Times(List.of(), 0, 0);
+    }
+
     private CpuCores() {}
+
+    static long readProcessCpuNanos() {
+        return SYSTEM.getProcessCpuTime();
+    }
 
     /** Returns the cores on which this process may run, or none if the system does not say. */
     public static List<Integer> listAllowedCores() throws IOException {
@@ -40,23 +52,24 @@ public final class CpuCores {
     }
 
     /** Returns no times under a container's CPU quota, because the host's cores then say nothing of the node's capacity. */
-    static CpuTimes readTimes() {
+    public static Times readTimes() {
         try {
             List<Integer> coreIds = listAllowedCores();
             return coreIds.size() == Runtime.getRuntime().availableProcessors()
                     ? parseTimes(Files.readAllLines(KERNEL_STATISTICS), coreIds)
-                    : CpuTimes.getDefaultInstance();
+                    : Times.UNKNOWN;
         } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+            LoggerFactory.getLogger(CpuCores.class).debug("Cannot read the times of the cores", exception);
+            return Times.UNKNOWN;
         }
     }
 
-    static CpuTimes parseTimes(List<String> lines, List<Integer> coreIds) {
+    static Times parseTimes(List<String> lines, List<Integer> coreIds) {
         List<String> names = coreIds.stream().map(id -> "cpu" + id).toList();
         long busyTicks = 0;
         long totalTicks = 0;
         for (String line : lines) {
-            List<String> columns = Splitter.on(' ').splitToList(line);
+            List<String> columns = List.of(line.split(" ", STEAL_COLUMN + 2));
             if (names.contains(columns.get(0))) {
                 for (int column = 1; column <= STEAL_COLUMN; column++) {
                     long ticks = Long.parseLong(columns.get(column));
@@ -65,10 +78,6 @@ public final class CpuCores {
                 }
             }
         }
-        return CpuTimes.newBuilder()
-                .addAllCoreIds(coreIds)
-                .setBusyTicks(busyTicks)
-                .setTotalTicks(totalTicks)
-                .build();
+        return new Times(coreIds, busyTicks, totalTicks);
     }
 }

@@ -1,0 +1,44 @@
+package org.gridmarket.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CoreAvailabilityTest {
+    @Test
+    void stealTimeIsBusyAndOtherCoresAndGuestTimeDoNotCount() {
+        CpuCores.Times times = CpuCores.parseTimes(
+                List.of("cpu  9 9 9 9 9 9 9 9 9 9", "cpu1 1 2 4 8 16 32 64 128 256 512", "cpu10 9 9 9 9 9 9 9 9 9 9"),
+                List.of(1));
+
+        assertThat(times.totalTicks()).isEqualTo(255);
+        assertThat(times.busyTicks()).isEqualTo(255 - 8 - 16);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "alone, 1, 900, 900, 1",
+        "one neighbour, 1, 900, 400, 0.5",
+        "many neighbours, 1, 1000, 50, 0.3",
+        "neighbours and an idle core, 4, 3000, 100, 1",
+        "no times, 0, 0, 100, 1"
+    })
+    void sumsOwnAndIdleTime(String name, int coreCount, long busyMillis, long ownMillis, double expectedShare) {
+        List<Integer> coreIds = IntStream.range(0, coreCount).boxed().toList();
+        CoreAvailability availability = new CoreAvailability();
+
+        availability.recordSample(new CpuCores.Times(coreIds, 0, 0), 0, 0);
+        availability.recordSample(
+                new CpuCores.Times(coreIds, busyMillis, 1000L * coreCount),
+                MILLISECONDS.toNanos(ownMillis),
+                MILLISECONDS.toNanos(1000));
+
+        assertThat(availability.getShare()).isCloseTo(expectedShare, within(1e-9));
+    }
+}
