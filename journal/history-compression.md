@@ -36,7 +36,8 @@ Zstandard takes a quarter of the time, and parsing about a third. With file I/O 
 for each event.
 
 A larger block makes each step along a device's chain dearer. One step took 1.0 to 1.6 ms at 128 KiB, and 0.8 to 1.1 ms once
-decoding stopped at the record. **That is the price:** a device with 70 retained events now costs 60 ms to list or bill.
+decoding stopped at the record. **That is the price:** a device with 70 retained events now costs 60 ms to bill, and
+twice that to list from the oldest event, which walks the chain twice.
 
 Expiry, a week later, costs 2.1 to 2.8 µs for each event, and leaves 7.5 bytes (fleet: 5.7) of [statements](statements.md).
 

@@ -2,7 +2,6 @@ package org.gridmarket.shard.history;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Collections;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.v1.log.BlockIndex;
@@ -43,9 +42,7 @@ final class CompressedSegment {
         if (reader.getKind().isEvent()) {
             events.writeEvent(reader.getArray(), offset, reader.getPayloadLength());
         } else {
-            block.transferBytes(
-                    Column.OPAQUE_BYTES,
-                    Arrays.copyOfRange(reader.getArray(), offset, offset + reader.getPayloadLength()));
+            block.transferBytes(Column.OPAQUE_BYTES, reader.copyPayload());
         }
     }
 

@@ -70,18 +70,19 @@ public final class DeviceHistory {
 
     private EventBatch readEvents(Key last, long fromPosition, long firstSequence) throws IOException {
         long[] positions = new long[Math.toIntExact(last.sequence() - firstSequence + 1)];
+        byte[][] payloads = new byte[positions.length][];
         EventBatchWriter events = new EventBatchWriter(epochs.get());
         try (HistoryReader reader = HistoryReader.createRandom(history)) {
             long position = seekSequence(reader, last, fromPosition);
             for (int index = positions.length - 1; index >= 0; index--) {
                 positions[index] = position;
                 seekEvent(reader, position);
+                payloads[index] = reader.copyPayload();
                 position = reader.getPreviousPosition();
             }
-            for (long eventPosition : positions) {
-                reader.seek(eventPosition);
-                events.add(eventPosition, reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-            }
+        }
+        for (int index = 0; index < positions.length; index++) {
+            events.add(positions[index], payloads[index], 0, payloads[index].length);
         }
         return events.finish().build();
     }

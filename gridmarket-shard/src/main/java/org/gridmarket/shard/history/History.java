@@ -214,7 +214,7 @@ public final class History implements Closeable {
 
     /** Deletes the statement files in which every change starts before {@code beforeMillis}. */
     public void expireStatements(long beforeMillis) throws IOException {
-        for (Map.Entry<Long, Path> file : statementFilesByStartPosition.entrySet()) {
+        for (Map.Entry<Long, Path> file : List.copyOf(statementFilesByStartPosition.entrySet())) {
             long emittedBeforeMillis =
                     readEmittedBeforeMillis(getSegment(file.getKey()).endPosition());
             if (StatementReader.computeChangesEndMillis(emittedBeforeMillis) > beforeMillis) {

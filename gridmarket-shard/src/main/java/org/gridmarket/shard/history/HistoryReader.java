@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,10 @@ public final class HistoryReader implements Closeable {
 
     public int getPayloadLength() {
         return RecordLayout.getPayloadLength(window, recordOffset);
+    }
+
+    byte[] copyPayload() {
+        return Arrays.copyOfRange(getArray(), getPayloadOffset(), getPayloadOffset() + getPayloadLength());
     }
 
     public <T> T parsePayload(Parser<T> parser) throws IOException {
