@@ -96,7 +96,7 @@ class SupplyCostPropertiesTest {
         grid = builder.assignShards(random.nextInt(1, 6)).build();
         int price = random.nextInt(-5000, 5000);
         for (int count = random.nextInt(1, 8); count > 0; count--) {
-            tranches.add(new Tranche(price, 2 * random.nextInt(12_500)));
+            tranches.add(new Tranche(price, 2L * random.nextInt(12_500)));
             price += random.nextInt(20_000);
         }
         tranches.add(new Tranche(price, 50_000_000));
