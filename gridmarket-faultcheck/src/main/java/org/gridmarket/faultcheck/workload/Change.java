@@ -38,6 +38,21 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
         return postToMarket(marketId, "limits", body, values);
     }
 
+    /** It replaces only an export limit for the same slot. */
+    static Change planExportLimit(String marketId, long slotMillis, long watts) {
+        Map<String, ?> body = Map.of(
+                "start", formatTime(slotMillis),
+                "end", formatTime(slotMillis + Slots.LENGTH_MILLIS),
+                "exportLimitKw", toKilowatts(watts));
+        return postToMarket(
+                marketId, "limits", body, Map.of(new Setting(Kind.EXPORT_LIMIT, marketId, slotMillis), watts));
+    }
+
+    /** It must leave every lower planned limit in force, so it has no values. */
+    static Change setOpenEndedExportLimit(String marketId, long watts) {
+        return postToMarket(marketId, "limits", Map.of("exportLimitKw", toKilowatts(watts)), Map.of());
+    }
+
     static Change setMargin(String marketId, long watts) {
         return postToMarket(
                 marketId,

@@ -37,6 +37,14 @@ record OperatorTraffic(
         awaitEffective(node.id());
     }
 
+    /** Also sets a higher limit with no period, which must not lift the planned one. */
+    void changePlannedLimit() throws InterruptedException, ExecutionException, TimeoutException {
+        NetworkNode root = scenario.getNetwork().getNode(CheckScenario.IDLE_ROOT_ID);
+        long slotMillis = drawSlot();
+        applyChanges(() -> Change.planExportLimit(root.id(), slotMillis, random.nextLong(root.exportLimitWatts())));
+        sender.applyChange(Change.setOpenEndedExportLimit(root.id(), root.exportLimitWatts()), random);
+    }
+
     void changeMargin() throws InterruptedException, ExecutionException, TimeoutException {
         NetworkNode node = drawNode();
         applyChanges(() -> Change.setMargin(node.id(), random.nextLong(node.exportLimitWatts() / 3)));

@@ -107,6 +107,7 @@ public final class Workload implements AutoCloseable {
         List<Step> steps = List.of(
                 operators.get()::changeLimits,
                 operators.get()::changeLimits,
+                operators.get()::changePlannedLimit,
                 operators.get()::changeMargin,
                 operators.get()::changeBaseLoad,
                 operators.get()::changeSupply,
