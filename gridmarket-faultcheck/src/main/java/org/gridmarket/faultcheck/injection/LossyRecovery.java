@@ -24,6 +24,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.faultcheck.history.Slots;
 import org.gridmarket.protocol.control.AddFeederRequest;
@@ -47,6 +48,9 @@ final class LossyRecovery {
     private final GridClient client;
     private final List<NodeProcess> cell;
     private final String idPrefix;
+
+    /** The feeders that were placed in the recovered cell. The operator must add them again. */
+    private final List<AddFeederRequest> lostFeeders = new ArrayList<>();
 
     private LossyRecovery(Target target) {
         this.target = target;
@@ -80,6 +84,7 @@ final class LossyRecovery {
         for (NodeProcess node : cell) {
             target.observer().awaitServing(node);
         }
+        lostFeeders.forEach(this::addFeeder);
         target.observer().awaitHealthy(target.nodeIds());
         siblingBuyers.forEach(buyer -> buySlot(buyer, slotMillis));
         awaitFills(siblingBuyers, 1);
@@ -107,18 +112,22 @@ final class LossyRecovery {
                 .node();
     }
 
-    /** Publishes ample supply up to a distant slot, and returns that slot's start. */
+    /** Publishes ample supply up to a distant slot, and returns the start of the last slot with no trades. */
     private long openDistantSlot(String rootId) {
         long currentSlotMillis = Slots.getStartMillis(
                 Futures.await(client.getQueries().getClock()).readingMillis());
-        // Each cell's recovery has its own slot, so that earlier ones leave the supply point's headroom unsold.
-        int leadSlotCount = LEAD_SLOT_COUNT - target.random().nextInt(16);
-        List<SlotSupply> slots = IntStream.rangeClosed(0, leadSlotCount)
+        List<SlotSupply> slots = IntStream.rangeClosed(0, LEAD_SLOT_COUNT)
                 .mapToObj(index -> new SlotSupply(
                         currentSlotMillis + index * Slots.LENGTH_MILLIS, List.of(new Tranche(5000, SUPPLY_WATTS))))
                 .toList();
         Futures.await(client.getOperations().apply(new Operation.PublishSupply(rootId, slots)));
-        return slots.get(leadSlotCount).startMillis();
+        // The recovery of another cell may have sold the supply point's headroom in a slot.
+        return Futures.await(client.getQueries().getMarket(rootId)).slots().stream()
+                .filter(slot -> slot.importFlow().positionWatts() == 0)
+                .mapToLong(MarketDetail.Slot::startMillis)
+                .filter(startMillis -> startMillis <= slots.get(LEAD_SLOT_COUNT).startMillis())
+                .max()
+                .orElseThrow();
     }
 
     /** A new feeder joins its parent's shard until that is overloaded. Returns the first that is placed in another cell. */
@@ -129,7 +138,7 @@ final class LossyRecovery {
                     .setParentId(parent.id())
                     .setImportLimitWatts(parent.importLimitWatts())
                     .build();
-            Futures.await(client.callAnyNode(ControlGrpc.getAddFeederMethod(), feeder));
+            addFeeder(feeder);
             // The routing table comes from a node's cache.
             target.observer()
                     .awaitNoProblems(
@@ -142,8 +151,13 @@ final class LossyRecovery {
                     .contains(feeder.getId())) {
                 return feeder.getId();
             }
+            lostFeeders.add(feeder);
         }
         throw new ClusterException("none of " + MAX_FEEDER_COUNT + " added feeders was placed in another cell");
+    }
+
+    private void addFeeder(AddFeederRequest feeder) {
+        Futures.await(client.callAnyNode(ControlGrpc.getAddFeederMethod(), feeder));
     }
 
     private Device enrolBuyer(String feederId, int watts) {
