@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * precedes it, including those whose outcome is unknown. A read must return a write that was not overwritten when it began.
  */
 final class ChangeCheck implements Consumer<Observation> {
-    /** Overlapping calls that start 0.5 s apart are ordered. The rest allows for delay in the checker's own process. */
-    private static final long ORDERING_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Overlapping calls that start this far apart are ordered. */
+    private static final long ORDERING_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
     private static final long NEVER = Long.MAX_VALUE;
 

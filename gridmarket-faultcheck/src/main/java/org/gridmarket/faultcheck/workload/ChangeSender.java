@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,9 @@ final class ChangeSender {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(
             HttpURLConnection.HTTP_BAD_REQUEST, HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_CONFLICT);
+
+    /** The client writes a body only after the subscription returns, so recording must not block that thread. */
+    private static final Executor AFTER_WRITE = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private final ClusterFile cluster;
     private final Recorder recorder;
@@ -101,7 +105,8 @@ final class ChangeSender {
         return BodyPublishers.fromPublisher(
                 subscriber -> {
                     json.subscribe(subscriber);
-                    recorder.addObservation(new Observation.ChangeTransmitted(call, System.nanoTime()));
+                    AFTER_WRITE.execute(
+                            () -> recorder.addObservation(new Observation.ChangeTransmitted(call, System.nanoTime())));
                 },
                 json.contentLength());
     }

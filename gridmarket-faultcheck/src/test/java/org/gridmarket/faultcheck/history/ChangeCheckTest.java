@@ -45,7 +45,7 @@ class ChangeCheckTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"400, true", "1100, false"})
+    @CsvSource({"400, true", "600, false"})
     void ordersOverlappingCallsThatStartFarApart(long intervalMillis, boolean isReversalAllowed) {
         check.accept(new Observation.ChangeTransmitted(sendCall(100), nanos));
         nanos += Duration.ofMillis(intervalMillis).toNanos();
