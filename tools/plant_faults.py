@@ -113,6 +113,20 @@ BUGS = {
         "--nodes 3 --kinds isolate_leader,pause_leader",
         ("CHANGE_ORDER",),
     ),
+    "missing-forecast-is-zero": PlantedBug(
+        "core.allowance.PublishedLoads",
+        r"extremes\.get(Min|Max)\(\)",
+        "0",
+        "--nodes 3 --kinds kill_leader",
+        ("LIMITS",),
+    ),
+    "recovery-forgets-child": PlantedBug(
+        "core.market.OperationHandler",
+        r"addChildren\(market, List\.of\(addChild\.childId\(\)\)\);",
+        r"if (!market.isRecovering()) \g<0>",
+        "--nodes 6 --kinds lossy_recovery",
+        ("LIMITS: after a forced recovery",),
+    ),
 }
 
 

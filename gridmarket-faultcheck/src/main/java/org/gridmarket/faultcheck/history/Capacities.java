@@ -18,7 +18,7 @@ import org.gridmarket.faultcheck.history.Setting.Kind;
  * Derives each node's permitted flexible flow from the limits, margins and forecasts that the operator has sent.
  *
  * <p>While a change is pending or its outcome is unknown, the loosest of the possible values applies. In a gap between
- * forecasts, a node gets no more headroom than the most favourable of its forecasts would give it.
+ * forecasts, a node gets no more headroom than with no base load, nor than with the most favourable of its forecasts.
  */
 final class Capacities implements Consumer<Observation> {
     /** The possible values of one limit, margin or base load, by market time. */
@@ -110,10 +110,12 @@ final class Capacities implements Consumer<Observation> {
     }
 
     private void loadSettings(Map<Setting, Long> values) {
-        Map<Timeline, FlowRange> gapValues = new HashMap<>();
+        Map<Timeline, FlowRange> ranges = new HashMap<>();
         values.forEach((setting, value) ->
-                gapValues.merge(getTimeline(setting.kind(), setting.name()), FlowRange.of(value), FlowRange::extendTo));
-        gapValues.forEach((timeline, range) -> timeline.setValues(Range.all(), range));
+                ranges.merge(getTimeline(setting.kind(), setting.name()), FlowRange.of(value), FlowRange::extendTo));
+        // The minimum bounds import and the maximum bounds export, so a gap's range is inverted.
+        ranges.forEach((timeline, range) -> timeline.setValues(
+                Range.all(), new FlowRange(Math.max(0, range.minimumWatts()), Math.min(0, range.maximumWatts()))));
         values.forEach((setting, value) ->
                 getTimeline(setting.kind(), setting.name()).setValues(getPeriod(setting, 0), FlowRange.of(value)));
     }

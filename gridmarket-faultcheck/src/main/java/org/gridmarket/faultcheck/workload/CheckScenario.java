@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A grid of one supply point, 4 substations and 24 uneven feeders, whose limits the workload exceeds at every level. Half of
- * the feeders and one substation have forecasts of load or generation.
+ * the feeders and one substation have forecasts of load or generation, with gaps.
  */
 public final class CheckScenario implements Scenario {
     static final String ROOT_ID = "gsp";
@@ -45,7 +45,8 @@ public final class CheckScenario implements Scenario {
     private static final int ROOT_LIMIT_PERCENT = 75;
     private static final int EXPORT_LIMIT_DIVISOR = 10;
     private static final int SUPPLIED_SLOT_COUNT = 24;
-    private static final int FORECAST_SLOT_COUNT = 200;
+    private static final int FORECAST_SLOT_COUNT = 48;
+    private static final int FORECAST_GAP_INTERVAL = 3;
     private static final int PEAK_LOAD_PERCENT = 24;
     private static final int PEAK_GENERATION_PERCENT = 6;
     private static final int MARGIN_PERCENT = 1;
@@ -188,7 +189,7 @@ public final class CheckScenario implements Scenario {
         return nodeId.equals(IDLE_ROOT_ID) ? 0 : network.getNode(nodeId).importLimitWatts() * MARGIN_PERCENT / 100;
     }
 
-    /** Forecasts alternate between the node's peak and half of it. */
+    /** Forecasts alternate between the node's peak and half of it, omit every third slot, and end after a day. */
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
         Long peakWatts = peakBaseLoadsByNodeId.get(nodeId);
@@ -196,6 +197,7 @@ public final class CheckScenario implements Scenario {
             return List.of();
         }
         return IntStream.range(0, FORECAST_SLOT_COUNT)
+                .filter(index -> (index + 1) % FORECAST_GAP_INTERVAL != 0)
                 .mapToObj(index -> new BaseLoad(
                         Slots.getStartMillis(startMillis) + index * Slots.LENGTH_MILLIS, peakWatts / (1 + index % 2)))
                 .toList();
