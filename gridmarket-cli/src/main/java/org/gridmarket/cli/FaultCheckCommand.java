@@ -16,6 +16,7 @@ import org.gridmarket.faultcheck.FaultCheck;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.LogCheck;
 import org.gridmarket.faultcheck.injection.Fault;
+import org.gridmarket.faultcheck.injection.FaultCluster;
 import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -90,6 +91,9 @@ final class FaultCheckCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Encrypts all local connections, as between machines.")
     private boolean tls;
 
+    @Option(names = "--standby", description = "Makes each shard's third replica defer execution, as on a busy node.")
+    private boolean forcesStandby;
+
     @ArgGroup(heading = "For a cluster whose faults are injected from outside:%n")
     private RemoteStep remoteStep = new RemoteStep();
 
@@ -138,6 +142,7 @@ final class FaultCheckCommand implements Callable<Integer> {
                 .withNodeCount(nodeCount)
                 .withBasePort(basePort)
                 .withTls(tls)
+                .withJvmOptions(forcesStandby ? FaultCluster.STANDBY_JVM_OPTIONS : List.of())
                 .withClock(
                         clockSpeed == 1
                                 ? ClockDefinition.UTC

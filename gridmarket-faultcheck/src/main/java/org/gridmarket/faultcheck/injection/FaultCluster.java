@@ -32,6 +32,10 @@ public final class FaultCluster implements Closeable {
             "-Xlog:cds=error",
             NodeProcess.WRITE_CLASS_ARCHIVE);
 
+    /** The workload is too light to make a standby defer execution by itself. */
+    public static final List<String> STANDBY_JVM_OPTIONS =
+            List.of("-Dgridmarket.standby.maxCpuPercent=0", "-Dgridmarket.standby.maxDeferredEntries=400");
+
     private final PeerNetwork network = new PeerNetwork();
     private final Map<String, NodeProcess> nodesById = new LinkedHashMap<>();
 
@@ -41,6 +45,7 @@ public final class FaultCluster implements Closeable {
             throws IOException, InterruptedException {
         Path shimLibrary = Shim.compileLibrary(workDirectory.toAbsolutePath());
         List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+        jvmOptions.addAll(options.jvmOptions());
         jvmOptions.add("-Dgridmarket.replication.archiveRetentionSeconds=" + retention.toSeconds());
         ClusterFile clusterFile;
         try (LocalCluster cluster = LocalCluster.start(options.withJvmOptions(jvmOptions), scenario)) {
