@@ -1,7 +1,6 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
-import org.gridmarket.core.IntegerMath;
 
 /** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
 public final class Curve {
@@ -70,9 +69,7 @@ public final class Curve {
     /** Cuts the queue of a capped curve into bands, and writes all columns to {@code link}. */
     public void writeSummary(Link link, int row) {
         queue.writeBands(columns, columns[Summary.BAND_POINTS] - columns[Summary.FLOOR]);
-        for (int column = 0; column < columns.length; column++) {
-            link.setOutgoing(row, column, IntegerMath.saturate(columns[column]));
-        }
+        link.setOutgoingRow(row, columns);
     }
 
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */

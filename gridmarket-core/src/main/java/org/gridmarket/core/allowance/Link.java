@@ -6,7 +6,10 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.PackedTable;
+import org.gridmarket.core.state.RowStore;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
@@ -29,8 +32,8 @@ public final class Link {
     private final String peerId;
     private final boolean toParent;
     private final Horizon horizon;
-    private final Table outgoing;
-    private final Table incoming;
+    private final RowStore outgoing;
+    private final RowStore incoming;
     private final LinkRecovery recovery;
 
     /** For each outgoing row, the version of the first update that carries its latest change. */
@@ -75,8 +78,10 @@ public final class Link {
         this.peerId = peerId;
         this.horizon = horizon;
         this.toParent = toParent;
-        outgoing = new Table(horizon.getRowCount(), toParent ? Summary.COLUMN_COUNT : Signal.COLUMN_COUNT);
-        incoming = new Table(horizon.getRowCount(), toParent ? Signal.COLUMN_COUNT : Summary.COLUMN_COUNT);
+        RowStore summaries = new PackedTable(horizon.getRowCount(), Summary.COLUMN_COUNT, Horizon.ROWS_PER_SLOT);
+        RowStore signals = new Table(horizon.getRowCount(), Signal.COLUMN_COUNT);
+        outgoing = toParent ? summaries : signals;
+        incoming = toParent ? signals : summaries;
         outgoingHeader = new long[toParent ? Summary.Header.LENGTH : Signal.Header.LENGTH];
         incomingHeader = new long[toParent ? Signal.Header.LENGTH : Summary.Header.LENGTH];
         changeVersions = new Table(horizon.getRowCount(), 2);
@@ -137,6 +142,19 @@ public final class Link {
     public void setOutgoing(int row, int column, int value) {
         if (outgoing.get(row, column) != value) {
             outgoing.set(row, column, value);
+            markRowChanged(row);
+        }
+    }
+
+    /** Sets the first columns of {@code row} to {@code columns}, saturated to ints. */
+    void setOutgoingRow(int row, long[] columns) {
+        int[] values = new int[outgoing.getColumnCount()];
+        for (int column = 0; column < values.length; column++) {
+            values[column] =
+                    column < columns.length ? IntegerMath.saturate(columns[column]) : outgoing.get(row, column);
+        }
+        if (!outgoing.isRowEqual(row, values, 0)) {
+            outgoing.copyRowFrom(row, values, 0);
             markRowChanged(row);
         }
     }

@@ -1,15 +1,15 @@
 package org.gridmarket.core.allowance;
 
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.state.Table;
+import org.gridmarket.core.state.RowStore;
 
 /**
  * The exchange of totals on a {@link Link} of which one or both ends lost committed entries. A synchronizing end sends no
  * rows. Its peer responds with both totals of every row, and each total becomes the greater of the two copies.
  */
 final class LinkRecovery {
-    private final Table outgoing;
-    private final Table incoming;
+    private final RowStore outgoing;
+    private final RowStore incoming;
     private final int outgoingColumn;
     private final int incomingColumn;
 
@@ -19,7 +19,7 @@ final class LinkRecovery {
     /** The version of the first update after the loss. Totals count only in an update that acknowledges it. */
     long firstVersion;
 
-    LinkRecovery(Table outgoing, Table incoming, boolean toParent) {
+    LinkRecovery(RowStore outgoing, RowStore incoming, boolean toParent) {
         this.outgoing = outgoing;
         this.incoming = incoming;
         outgoingColumn = toParent ? Summary.RELEASED : Signal.GRANTED;
@@ -57,7 +57,7 @@ final class LinkRecovery {
         return true;
     }
 
-    private static void raiseTotal(Table table, int row, int column, long totalWatts) {
+    private static void raiseTotal(RowStore table, int row, int column, long totalWatts) {
         table.setLong(row, column, Math.max(table.getLong(row, column), totalWatts));
     }
 

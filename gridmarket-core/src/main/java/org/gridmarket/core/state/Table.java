@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Fixed-width records in one int array. Millions of records then cost no object headers and no garbage collection, and
  * a snapshot is one memory copy. A long takes two adjacent columns.
  */
-public final class Table {
+public final class Table implements RowStore {
     private static final int INTS_PER_CACHE_LINE = 16;
 
     private final int columnCount;
@@ -20,18 +20,22 @@ public final class Table {
         this.cells = new int[rowCount * columnCount];
     }
 
+    @Override
     public int getRowCount() {
         return rowCount;
     }
 
+    @Override
     public int getColumnCount() {
         return columnCount;
     }
 
+    @Override
     public int get(int row, int column) {
         return cells[row * columnCount + column];
     }
 
+    @Override
     public void set(int row, int column, int value) {
         cells[row * columnCount + column] = value;
     }
@@ -42,19 +46,6 @@ public final class Table {
 
     public long getUnsigned(int row, int column) {
         return Integer.toUnsignedLong(get(row, column));
-    }
-
-    public long getLong(int row, int column) {
-        return ((long) get(row, column + 1) << 32) | getUnsigned(row, column);
-    }
-
-    public void setLong(int row, int column, long value) {
-        set(row, column, (int) value);
-        set(row, column + 1, (int) (value >> 32));
-    }
-
-    public void addLong(int row, int column, long increment) {
-        setLong(row, column, getLong(row, column) + increment);
     }
 
     /** Appends a row of zeros and returns its index. */
@@ -79,21 +70,24 @@ public final class Table {
         rowCount = rows.length;
     }
 
-    /** Drops the first {@code count} rows and appends as many rows of zeros. */
+    @Override
     public void shiftRows(int count) {
         int keptLength = (rowCount - count) * columnCount;
         System.arraycopy(cells, count * columnCount, cells, 0, keptLength);
         Arrays.fill(cells, keptLength, rowCount * columnCount, 0);
     }
 
+    @Override
     public void copyRowTo(int row, int[] destination, int offset) {
         System.arraycopy(cells, row * columnCount, destination, offset, columnCount);
     }
 
+    @Override
     public boolean isRowEqual(int row, int[] values, int offset) {
         return Arrays.equals(cells, row * columnCount, (row + 1) * columnCount, values, offset, offset + columnCount);
     }
 
+    @Override
     public void copyRowFrom(int row, int[] source, int offset) {
         System.arraycopy(source, offset, cells, row * columnCount, columnCount);
     }
@@ -134,6 +128,7 @@ public final class Table {
         }
     }
 
+    @Override
     public void transfer(Codec codec) {
         rowCount = codec.transfer(rowCount);
         if (codec.isReading()) {
