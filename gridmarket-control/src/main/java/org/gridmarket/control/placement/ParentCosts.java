@@ -9,6 +9,8 @@ import com.google.common.collect.Multiset;
  */
 public final class ParentCosts {
     private static final double SHARE_PER_CHILD = 0.0005;
+    /** A wider parent clears less often, so its cost stops growing. */
+    private static final double MAX_CLEARING_SHARE = 0.5;
 
     /** Each shard with a child costs a network message in each direction per tick. */
     private static final double SHARE_PER_PEER_SHARD = 0.005;
@@ -30,7 +32,7 @@ public final class ParentCosts {
     }
 
     public double computeShardShare(String marketId) {
-        return SHARE_PER_CHILD * parentIdsOfChildren.count(marketId)
+        return Math.min(MAX_CLEARING_SHARE, SHARE_PER_CHILD * parentIdsOfChildren.count(marketId))
                 + SHARE_PER_PEER_SHARD * Math.min(shardCount - 1, parentIdsOfGroups.count(marketId));
     }
 }

@@ -90,6 +90,15 @@ class PlacementTest {
     }
 
     @Example
+    void aFlatTreeUsesEveryShard() {
+        List<MarketAssignment> placed = MarketPlacer.placeNetwork(createNetwork(List.of(9000), new Random(5)), listShardIds(3));
+
+        assertThat(placed.stream().collect(groupingBy(MarketAssignment::getShardId)).values())
+                .hasSize(3)
+                .allSatisfy(markets -> assertThat(markets.size()).isBetween(1800, 3700));
+    }
+
+    @Example
     void aNewFeederJoinsItsParentUnlessThatShardIsOverloaded() {
         List<MarketAssignment> placed = MarketPlacer.placeNetwork(
                 List.of(

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.PackedTable;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  * repeated, delayed or reordered.
  */
 public final class Link {
-    /** The age at which a summary earns no new grant, and a silent parent counts as cut off. */
+    /** The age at which a summary earns no new grant, and a silent parent counts as cut off, at the shortest heartbeat. */
     public static final int MAX_AGE_MILLIS = 1500;
 
     private static final int HEARTBEAT_MILLIS = 500;
+    private static final int MAX_HEARTBEATS_PER_PARENT_AND_SECOND = 3000;
+    private static final int MAX_PACKED_SLOT_SECONDS = 300;
 
     private final String peerId;
     private final boolean toParent;
@@ -70,6 +73,8 @@ public final class Link {
     private long peerStampMillis;
     private long echoedMillis;
     private long peerStartSecond;
+    private int heartbeatMillis = HEARTBEAT_MILLIS;
+    private boolean acknowledgementDue;
 
     /** Delivers to a peer on the same shard. It follows from placement, so it is not part of the state. */
     private @Nullable Consumer<Update> localPeer;
@@ -78,7 +83,10 @@ public final class Link {
         this.peerId = peerId;
         this.horizon = horizon;
         this.toParent = toParent;
-        RowStore summaries = new PackedTable(horizon.getRowCount(), Summary.COLUMN_COUNT, Horizon.ROWS_PER_SLOT);
+        // Packing halves a market's memory but doubles a parent's reading time; see journal/wide-parents.md.
+        RowStore summaries = horizon.getSlotSeconds() <= MAX_PACKED_SLOT_SECONDS
+                ? new PackedTable(horizon.getRowCount(), Summary.COLUMN_COUNT, Horizon.ROWS_PER_SLOT)
+                : new Table(horizon.getRowCount(), Summary.COLUMN_COUNT);
         RowStore signals = new Table(horizon.getRowCount(), Signal.COLUMN_COUNT);
         outgoing = toParent ? summaries : signals;
         incoming = toParent ? signals : summaries;
@@ -253,7 +261,39 @@ public final class Link {
 
     /** Returns whether the peer's last update answers one that this end sent recently, by this end's clock. */
     public boolean isFresh() {
-        return localPeer != null || horizon.getClock().getRealMillis() - echoedMillis <= MAX_AGE_MILLIS;
+        return localPeer != null || horizon.getClock().getRealMillis() - echoedMillis <= getMaxAgeMillis();
+    }
+
+    /** An echo can be one heartbeat of each end old. */
+    public int getMaxAgeMillis() {
+        return MAX_AGE_MILLIS + 2 * (heartbeatMillis - HEARTBEAT_MILLIS);
+    }
+
+    /** Lengthens the heartbeat of a parent's link, so that {@code childCount} unchanged links send at a bounded rate. */
+    public void scaleHeartbeat(int childCount) {
+        heartbeatMillis = (int) Math.max(HEARTBEAT_MILLIS, childCount * 1000L / MAX_HEARTBEATS_PER_PARENT_AND_SECOND);
+    }
+
+    public boolean isRemote() {
+        return localPeer == null;
+    }
+
+    /** Returns the real time of the next heartbeat, retransmission or acknowledgement. */
+    public long getNextSendMillis() {
+        boolean settled = acknowledgedVersion >= lastChangeVersion
+                && !acknowledgementDue
+                && !isRecovering()
+                && !isPeerRecovering();
+        // Links that changed together would otherwise send all their heartbeats in one tick.
+        int offsetMillis = heartbeatMillis == HEARTBEAT_MILLIS
+                ? 0
+                : Math.floorMod(Hashing.combine(sentVersion, peerId.hashCode()), heartbeatMillis / 2);
+        int intervalMillis = settled ? Math.max(HEARTBEAT_MILLIS, heartbeatMillis - offsetMillis) : HEARTBEAT_MILLIS;
+        return isRemote() ? sentMillis + intervalMillis - ShardClock.TICK_MILLIS / 2 : Long.MAX_VALUE;
+    }
+
+    public boolean hasUnsentChanges() {
+        return isRemote() ? lastChangeVersion > sentVersion : !isIdle();
     }
 
     /** Returns the time since the peer's last update. A peer on the same shard is never behind. */
@@ -274,8 +314,7 @@ public final class Link {
                 acknowledgedVersion = sentVersion;
                 localPeer.accept(update);
             }
-        } else if (lastChangeVersion > sentVersion
-                || horizon.getClock().getRealMillis() - sentMillis >= HEARTBEAT_MILLIS - ShardClock.TICK_MILLIS / 2) {
+        } else if (lastChangeVersion > sentVersion || horizon.getClock().getRealMillis() >= getNextSendMillis()) {
             network.accept(peerId, createUpdate());
         }
     }
@@ -289,6 +328,9 @@ public final class Link {
         update.echoedMillis = peerStampMillis;
         update.startSecond = horizon.getStartSecond(0);
         update.notBeforeSecond = horizon.getTradingSecond();
+        update.heartbeatMillis = heartbeatMillis;
+        update.needsAcknowledgement = lastChangeVersion > acknowledgedVersion;
+        acknowledgementDue = false;
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
         update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
@@ -331,6 +373,8 @@ public final class Link {
         peerStampMillis = update.stampMillis;
         echoedMillis = update.echoedMillis;
         incomingHeader = update.header;
+        acknowledgementDue |= update.needsAcknowledgement;
+        heartbeatMillis = toParent ? Math.max(HEARTBEAT_MILLIS, update.heartbeatMillis) : heartbeatMillis;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
         curves = Objects.requireNonNullElse(update.curves, curves);
         sliceSignal = Objects.requireNonNullElse(update.sliceSignal, sliceSignal);
@@ -439,6 +483,8 @@ public final class Link {
             outgoingRelief = outgoingRelief.transfer(codec);
             incomingRelief = incomingRelief.transfer(codec);
             reliefChangeVersion = codec.transfer(reliefChangeVersion);
+            heartbeatMillis = codec.transfer(heartbeatMillis);
+            acknowledgementDue = codec.transfer(acknowledgementDue);
         }
     }
 }

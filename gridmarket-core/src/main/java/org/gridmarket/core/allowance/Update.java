@@ -21,6 +21,10 @@ public final class Update {
     long startSecond;
 
     long notBeforeSecond;
+    /** The interval at which both ends send while the link has no change. */
+    int heartbeatMillis;
+
+    boolean needsAcknowledgement;
     long[] header = new long[0];
 
     @Nullable
@@ -78,6 +82,10 @@ public final class Update {
         echoedMillis = codec.transfer(echoedMillis);
         startSecond = codec.transfer(startSecond);
         notBeforeSecond = codec.transfer(notBeforeSecond);
+        if (codec.getVersion() > 1) {
+            heartbeatMillis = codec.transfer(heartbeatMillis);
+            needsAcknowledgement = codec.transfer(needsAcknowledgement);
+        }
         header = codec.transfer(header);
         recoveryPhase = recoveryPhase.transfer(codec);
         totals = codec.transfer(totals);

@@ -69,6 +69,9 @@ public final class Clearing implements Allocator {
 
     public void addChildren(List<String> childIds) {
         linkChildren(childIds);
+        for (Child child : children) {
+            child.getLink().scaleHeartbeat(children.length);
+        }
         // A new child needs the terms of every row, also of those in which it reports nothing.
         for (int row = 0; row < horizon.getRowCount(); row++) {
             schedule.requestClearing(row);
@@ -267,9 +270,14 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
-        if (!relief.isLocked(row)) {
+        if (!boundary.isRoot() && !relief.isLocked(row)) {
             summaries.releaseRecalled(row, sum);
         }
+    }
+
+    /** Returns whether {@code row} is closed, and so costs nothing, or a recovery or a curtailment may wait for it. */
+    private boolean isUrgent(int row) {
+        return !boundary.allowsRelief(row) || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
     }
 
     private void clearRow(int row) {
@@ -290,7 +298,9 @@ public final class Clearing implements Allocator {
             }
         }
         if (hasAllForecasts()) {
-            schedule.runRequests(this::clearRow, this::grantRow);
+            schedule.renewBudget(horizon.getClock().getQuoteVersion(), children.length);
+            schedule.runRequests(
+                    this::isUrgent, horizon.countRankedSlots() * Horizon.ROWS_PER_SLOT, this::clearRow, this::grantRow);
         }
         int importPressure = ColdStart.computePressurePermille(boundary, Direction.IMPORT);
         int exportPressure = ColdStart.computePressurePermille(boundary, Direction.EXPORT);

@@ -3,23 +3,34 @@ package org.gridmarket.core.clearing;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
  * The rows in which a parent has work for its children. Clearing a row visits every child, so rows in which demand has
- * only drifted are cleared round-robin, a bounded number per tick.
+ * only drifted are cleared round-robin, a bounded number per tick. A parent with thousands of children also
+ * clears in batches, so that each child gets one message for several rows.
  */
 final class RowSchedule {
     /** The most ticks that a drifted row waits, which it does only if all rows have drifted. */
     private static final int MAX_DELAY_TICKS = 160;
+
+    /** Each further multiple of this many children puts one more tick between two batches. */
+    private static final int CHILDREN_PER_TICK = 2500;
+    /** The rows of a batch times the children, without the ranked rows. */
+    private static final int MAX_CHILD_ROWS_PER_BATCH = 65_536;
 
     private final int rowCount;
     private final BitSet rowsToClear = new BitSet();
     private final BitSet rowsToGrant = new BitSet();
     private final BitSet driftedRows = new BitSet();
     private int nextDriftedRow;
+    private int nextBatchRow;
+    private long batchTick;
+    private int remainingRowCount;
+    private boolean batchDue;
 
     RowSchedule(int rowCount) {
         this.rowCount = rowCount;
@@ -57,19 +68,43 @@ final class RowSchedule {
         return rowsToGrant.get(row);
     }
 
-    /** Passes each row that needs clearing to {@code clearRow}, then each that needs grants to {@code grantRow}. */
-    void runRequests(IntConsumer clearRow, IntConsumer grantRow) {
+    /** Must precede {@link #runRequests}. */
+    void renewBudget(long tick, int childCount) {
+        if (tick > batchTick + childCount / CHILDREN_PER_TICK) {
+            batchTick = tick;
+            remainingRowCount = Math.max(1, MAX_CHILD_ROWS_PER_BATCH / Math.max(1, childCount));
+        }
+        batchDue = tick == batchTick;
+    }
+
+    /**
+     * Passes the requested rows to {@code clearRow} and {@code grantRow}. An urgent row needs no batch, and the first {@code
+     * rankedRowCount} rows need no budget.
+     */
+    void runRequests(IntPredicate isUrgent, int rankedRowCount, IntConsumer clearRow, IntConsumer grantRow) {
         BitSet rows = (BitSet) rowsToGrant.clone();
         rows.or(rowsToClear);
+        int firstBatchRow = nextBatchRow < rowsToClear.length() ? nextBatchRow : 0;
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            if (rowsToClear.get(row)) {
-                clearRow.accept(row);
+            boolean exempt = (batchDue && row < rankedRowCount) || isUrgent.test(row);
+            if (!batchDue && !exempt) {
+                continue;
             }
-            grantRow.accept(row);
+            if (rowsToClear.get(row) && (exempt || (row >= firstBatchRow && remainingRowCount > 0))) {
+                clearRow.accept(row);
+                rowsToClear.clear(row);
+                driftedRows.clear(row);
+                rowsToGrant.set(row);
+                if (!exempt) {
+                    remainingRowCount--;
+                    nextBatchRow = remainingRowCount == 0 ? row + 1 : 0;
+                }
+            }
+            if (rowsToGrant.get(row)) {
+                grantRow.accept(row);
+                rowsToGrant.clear(row);
+            }
         }
-        driftedRows.andNot(rowsToClear);
-        rowsToClear.clear();
-        rowsToGrant.clear();
     }
 
     boolean isEmpty() {
@@ -87,5 +122,10 @@ final class RowSchedule {
         codec.transferBits(rowsToGrant);
         codec.transferBits(driftedRows);
         nextDriftedRow = codec.transfer(nextDriftedRow);
+        if (codec.getVersion() > 1) {
+            nextBatchRow = codec.transfer(nextBatchRow);
+            batchTick = codec.transfer(batchTick);
+            remainingRowCount = codec.transfer(remainingRowCount);
+        }
     }
 }

@@ -8,6 +8,9 @@ import org.gridmarket.core.time.Horizon;
 
 /** Turns a parent's summed curves into its own summary and releases. It holds no state. */
 final class SummaryWriter {
+    /** Only views read a root's bands, and cutting them visits every child. A wider root shows its queue as one band. */
+    private static final int MAX_BANDED_ROOT_CHILD_COUNT = 1000;
+
     private final Boundary boundary;
     private final Horizon horizon;
     private final Child[] children;
@@ -34,7 +37,11 @@ final class SummaryWriter {
                 || sums.hasPendingRelease(row)
                 || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
                 || sum.passesDeadband(boundary, row)) {
-            TargetPlanner.collectQueues(children, row, sum);
+            if (boundary.isRoot() && children.length > MAX_BANDED_ROOT_CHILD_COUNT) {
+                sum.getQueue().add(0, sum.get(Summary.BAND_POINTS) - sum.get(Summary.FLOOR));
+            } else {
+                TargetPlanner.collectQueues(children, row, sum);
+            }
             sum.writeSummary(boundary.getLink(), row);
         }
     }

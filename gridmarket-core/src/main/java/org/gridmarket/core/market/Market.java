@@ -55,6 +55,9 @@ final class Market {
     /** A copy of {@link Feeder#getNextScanMillis} while the market sleeps, so that polling it costs one cache line. */
     private long nextScanMillis = Long.MAX_VALUE;
 
+    /** A lower bound on {@link Link#getNextSendMillis} while the market sleeps. No snapshot holds it. */
+    private long nextHeartbeatMillis;
+
     private long nextReviewMillis;
 
     /** Whether the running snapshot still needs this market's state. */
@@ -115,6 +118,9 @@ final class Market {
     }
 
     long getIdleUntilMillis() {
+        if (open && !boundary.isRoot() && boundary.getLink().isRemote()) {
+            return 0;
+        }
         return open ? Math.min(wakeMillis, context.clock.toMarketMillis(nextScanMillis)) : Long.MAX_VALUE;
     }
 
@@ -164,6 +170,7 @@ final class Market {
     /** Closes the slots that have ended. The slots that enter the horizon have no capacity until the next review. */
     void closeEndedSlots() {
         saveForSnapshot();
+        nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
             if (allocator instanceof Clearing clearing && !clearing.canBalanceSlices()) {
                 context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
@@ -321,12 +328,27 @@ final class Market {
         boolean busy = capacity.hasExcess()
                 || isRecovering()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
-                || !(boundary.isRoot() || boundary.getLink().isIdle());
+                || (!boundary.isRoot() && boundary.getLink().hasUnsentChanges());
+        nextHeartbeatMillis = 0;
         wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
     }
 
+    /** Keeps the link to a parent on another shard alive while the market sleeps. */
+    void sendHeartbeat() {
+        long nowMillis = context.clock.getRealMillis();
+        if (nextHeartbeatMillis <= nowMillis && open && !boundary.isRoot()) {
+            Link link = boundary.getLink();
+            if (link.hasSent() && link.getNextSendMillis() <= nowMillis) {
+                saveForSnapshot();
+                link.flush(network);
+            }
+            nextHeartbeatMillis = link.getNextSendMillis();
+        }
+    }
+
     void advanceRelief() {
+        nextHeartbeatMillis = 0;
         saveForSnapshot();
         if (relief.advanceRounds()) {
             wake();

@@ -56,6 +56,8 @@ final class PriceRound {
             Market market = parentsFirst[index];
             if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canBuildCurves))) {
                 market.report();
+            } else {
+                market.sendHeartbeat();
             }
         }
         for (int position = 0; position < parentsFirst.length; position++) {

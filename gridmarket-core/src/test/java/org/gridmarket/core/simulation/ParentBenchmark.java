@@ -31,6 +31,7 @@ public final class ParentBenchmark {
     private static final int DEVICES_PER_FEEDER = 100;
     private static final int DEVICE_COUNT = FEEDER_COUNT * DEVICES_PER_FEEDER;
     private static final int COMMANDS_PER_TICK = Integer.getInteger("commandsPerTick", 1000);
+    private static final int SELLER_PERCENT = Integer.getInteger("sellerPercent", 0);
     private static final int HORIZON_HOURS = Integer.getInteger("horizonHours", 36);
     private static final int SUPPLIED_HOURS = Integer.getInteger("suppliedHours", HORIZON_HOURS);
     private static final int WARMUP_TICK_COUNT = 80;
@@ -122,7 +123,7 @@ public final class ParentBenchmark {
             String id = feederIds.get(feeder);
             openMarket(feeders, id, NodeKind.FEEDER, DEVICES_PER_FEEDER * 2000L, List.of("gsp"), List.of());
             List<Device> devices = IntStream.range(feeder * DEVICES_PER_FEEDER, (feeder + 1) * DEVICES_PER_FEEDER)
-                    .mapToObj(index -> new Device("device-" + index, "home-" + index, id, DeviceKind.EV, 7000, 0))
+                    .mapToObj(index -> new Device("device-" + index, "home-" + index, id, DeviceKind.EV, 7000, 7000))
                     .toList();
             feeders.apply(new Operation.EnrolDevices(id, devices));
         }
@@ -147,14 +148,15 @@ public final class ParentBenchmark {
     }
 
     private void submitOrder(int device) {
+        boolean sells = device % 100 < SELLER_PERCENT;
         OrderTerms terms = new OrderTerms(
-                Side.BUY,
+                sells ? Side.SELL : Side.BUY,
                 random.nextInt(2000, 25_000),
                 START_MILLIS,
                 START_MILLIS + random.nextInt(12, 30) * 1_800_000L,
                 7000,
                 ServiceLevel.ALL.get(random.nextInt(ServiceLevel.ALL.size())),
-                OrderTerms.NO_LIMIT_PRICE);
+                sells ? random.nextInt(6000, 30_000) : OrderTerms.NO_LIMIT_PRICE);
         Action action = sequences[device] == 0 ? Action.PLACE : Action.AMEND;
         feeders.execute(new Command("device-" + device, ++sequences[device], action, "order", terms, Command.NO_QUOTE));
     }
