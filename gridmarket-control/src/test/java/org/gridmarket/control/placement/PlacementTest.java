@@ -91,9 +91,12 @@ class PlacementTest {
 
     @Example
     void aFlatTreeUsesEveryShard() {
-        List<MarketAssignment> placed = MarketPlacer.placeNetwork(createNetwork(List.of(9000), new Random(5)), listShardIds(3));
+        List<MarketAssignment> placed =
+                MarketPlacer.placeNetwork(createNetwork(List.of(9000), new Random(5)), listShardIds(3));
 
-        assertThat(placed.stream().collect(groupingBy(MarketAssignment::getShardId)).values())
+        assertThat(placed.stream()
+                        .collect(groupingBy(MarketAssignment::getShardId))
+                        .values())
                 .hasSize(3)
                 .allSatisfy(markets -> assertThat(markets.size()).isBetween(1800, 3700));
     }

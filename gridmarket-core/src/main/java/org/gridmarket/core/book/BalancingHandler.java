@@ -17,7 +17,7 @@ final class BalancingHandler implements FeederSlices.Listener {
         book.ledger.postSupplySpread(slot, amount);
         book.emitPosting(slot, oldAccounts, 0, false);
         // The totals in the summary follow the next scan.
-        book.curveTimer.request(Urgency.ROUTINE);
+        book.curveTimer.request(ScanPriority.ROUTINE);
     }
 
     @Override

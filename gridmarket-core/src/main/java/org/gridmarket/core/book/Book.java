@@ -12,7 +12,7 @@ import org.gridmarket.core.order.UnsettledOrderIds;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
@@ -107,7 +107,7 @@ final class Book {
     boolean yieldsPartSlot(int order, int row) {
         // The rent level is read only if it decides, because that is usually a cache miss.
         return policy.yieldsPartSlot(order, row, true)
-                && (policy.yieldsPartSlot(order, row, false) || maker.getRentLevel(row) == RentLadder.TOP_LEVEL);
+                && (policy.yieldsPartSlot(order, row, false) || maker.getRentLevel(row) == RentCurve.TOP_LEVEL);
     }
 
     /** Must precede any change to {@code order}. With {@link OrderTable#NONE}, it must precede the addition of an order. */
@@ -155,8 +155,8 @@ final class Book {
     }
 
     /** Makes the next pass over the queue consider the order's whole window. */
-    void markWindowImproved(int order, Urgency urgency) {
-        offers.markImproved(getFirstSlot(order), getEndSlot(order), urgency);
+    void markWindowImproved(int order, ScanPriority priority) {
+        offers.markImproved(getFirstSlot(order), getEndSlot(order), priority);
     }
 
     /** Returns the accounts of {@code slot} for {@link #emitPosting}, or null if the output takes no postings. */
@@ -177,7 +177,7 @@ final class Book {
 
     void markRowChanged(int row) {
         changedRows.set(row);
-        curveTimer.request(Urgency.ROUTINE);
+        curveTimer.request(ScanPriority.ROUTINE);
         if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)) {
             urgentRows.set(row);
         }

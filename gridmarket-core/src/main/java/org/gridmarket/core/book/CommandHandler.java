@@ -141,7 +141,7 @@ final class CommandHandler {
             book.policy.finishRevision(order, oldClaimedWh);
         }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
-            book.markWindowImproved(order, Urgency.PROMPT);
+            book.markWindowImproved(order, ScanPriority.PROMPT);
         } else if (terms != null && command.quoteVersion() != Command.NO_QUOTE) {
             matcher.fillAtQuote(order, command.quoteVersion(), quotedAdvanceLimitWh);
         } else if (terms != null) {

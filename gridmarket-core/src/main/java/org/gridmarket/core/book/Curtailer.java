@@ -111,7 +111,7 @@ final class Curtailer {
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {
             orders.setDeferred(order, false);
-            book.markWindowImproved(order, Urgency.PROMPT);
+            book.markWindowImproved(order, ScanPriority.PROMPT);
         }
     }
 

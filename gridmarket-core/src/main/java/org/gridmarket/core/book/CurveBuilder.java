@@ -12,7 +12,7 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.policy.AllocationPolicy;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
@@ -80,7 +80,7 @@ final class CurveBuilder {
             link.setOutgoing(row, Summary.SOLD + level, IntegerMath.saturate(book.positions.getSoldWatts(row, level)));
         }
         book.queueChanges[Horizon.toDirection(row).getIndex()].record(Horizon.toSlot(row), Horizon.toSlot(row) + 1, 0);
-        book.curveTimer.request(Urgency.ROUTINE);
+        book.curveTimer.request(ScanPriority.ROUTINE);
     }
 
     void publishCurves() {
@@ -175,7 +175,7 @@ final class CurveBuilder {
         boolean waiting = orders.isAnyWaiting(direction);
         for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             book.workspace.topCosts[slot] =
-                    book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentLadder.TOP_LEVEL);
+                    book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentCurve.TOP_LEVEL);
         }
         if (orders.getQueuedCount(direction) * 8 > orders.getRowCount()) {
             book.prefetchOrdersAndSchedules();
@@ -245,7 +245,7 @@ final class CurveBuilder {
         if (watts == 0 || rentLevel < 0) {
             return;
         }
-        if (rentLevel < RentLadder.TOP_LEVEL) {
+        if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
@@ -278,7 +278,7 @@ final class CurveBuilder {
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
         reliefQuoter.setExcessWatts(row, curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row));
-        for (int rentLevel = RentLadder.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
+        for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));
         }
@@ -289,7 +289,7 @@ final class CurveBuilder {
         }
         if (queuedWatts > 0 && horizon.hasReachedGate(slot) && queuedWatts <= book.offers.getFreeWatts(row)) {
             // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
-            book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
+            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
         }
         curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
@@ -308,7 +308,7 @@ final class CurveBuilder {
             return 0;
         }
         long watts = Math.max(
-                demandWatts, RentLadder.computeAllowance(curve.get(Summary.MEAN_WATTS) + queuedWatts, rentLevel));
+                demandWatts, RentCurve.computeAllowance(curve.get(Summary.MEAN_WATTS) + queuedWatts, rentLevel));
         if (rentLevel > 0 || queuedWatts == 0) {
             return watts;
         }

@@ -57,7 +57,7 @@ final class DepthWait {
     /** Makes the next pass over the queue consider {@code slot}. */
     void retrySlot(int slot) {
         waitingSlots.clear(slot);
-        book.offers.markImproved(slot, slot + 1, Urgency.PROMPT);
+        book.offers.markImproved(slot, slot + 1, ScanPriority.PROMPT);
     }
 
     void retryIfExpired() {

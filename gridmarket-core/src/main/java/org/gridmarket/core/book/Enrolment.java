@@ -69,7 +69,7 @@ public final class Enrolment {
                 order = book.orders.getNextOfDevice(order)) {
             trader.begin(order);
             trader.commit(order);
-            book.markWindowImproved(order, Urgency.PROMPT);
+            book.markWindowImproved(order, ScanPriority.PROMPT);
         }
     }
 

@@ -112,7 +112,7 @@ public final class Feeder implements Allocator {
      */
     public long decide(int device, Command command) {
         commandHandler.decide(device, command);
-        curveTimer.request(Urgency.ROUTINE);
+        curveTimer.request(ScanPriority.ROUTINE);
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
@@ -145,20 +145,20 @@ public final class Feeder implements Allocator {
         book.offers.shiftPrice(slot, change);
         if (book.orders.getQueuedCount() > 0) {
             book.changedRows.set(Horizon.toRow(slot, Direction.IMPORT), Horizon.toRow(slot + 1, Direction.IMPORT));
-            curveTimer.request(Urgency.ROUTINE);
+            curveTimer.request(ScanPriority.ROUTINE);
         }
     }
 
     private void recordBoundaryChange(int row) {
         if (book.offers.isReopening(row)) {
-            queueTimer.request(book.boundary.isAncestorBinding(row) ? Urgency.ELEVATED : Urgency.PROMPT);
+            queueTimer.request(book.boundary.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
         curtailer.checkRow(row);
 
         book.markRowChanged(row);
         reliefQuoter.updateCongestion(row);
         if (curveBuilder.hasNewLimit(row)) {
-            curveTimer.request(Urgency.PROMPT);
+            curveTimer.request(ScanPriority.PROMPT);
         }
     }
 
@@ -178,7 +178,7 @@ public final class Feeder implements Allocator {
         curveBuilder.review();
         book.slices.review();
 
-        book.offers.markImproved(0, horizon.getSlotCount(), Urgency.IMMEDIATE);
+        book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.IMMEDIATE);
         requestCurvesNow();
     }
 
@@ -196,7 +196,7 @@ public final class Feeder implements Allocator {
 
     private void requestCurvesNow() {
         nextCurveMillis = 0;
-        curveTimer.request(Urgency.IMMEDIATE);
+        curveTimer.request(ScanPriority.IMMEDIATE);
     }
 
     @Override
@@ -262,7 +262,7 @@ public final class Feeder implements Allocator {
             book.slices.returnUnusedDepth();
             book.depthWait.finishPass();
             if (curveBuilder.hasIdleHeadroom()) {
-                curveTimer.request(Urgency.PROMPT);
+                curveTimer.request(ScanPriority.PROMPT);
             }
         }
         crosser.crossQueues();

@@ -159,7 +159,7 @@ final class Offers {
         int openLevelCount = states[cheaperRow] & OPEN_LEVEL_COUNT;
         if (openLevelCount > 0 && isAwaited(cheaperRow)) {
             improvedRows.set(cheaperRow);
-            queueTimer.request(computeUrgency(cheaperRow, openLevelCount, openLevelCount));
+            queueTimer.request(computePriority(cheaperRow, openLevelCount, openLevelCount));
         }
     }
 
@@ -196,7 +196,7 @@ final class Offers {
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
-            queueTimer.request(computeUrgency(row, openLevelCount, oldOpenLevelCount));
+            queueTimer.request(computePriority(row, openLevelCount, oldOpenLevelCount));
         }
 
         costs[row] = cost;
@@ -205,17 +205,17 @@ final class Offers {
     }
 
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
-    private Urgency computeUrgency(int row, int openLevelCount, int oldOpenLevelCount) {
+    private ScanPriority computePriority(int row, int openLevelCount, int oldOpenLevelCount) {
         boolean atGate = horizon.hasReachedGate(Horizon.toSlot(row));
         if (!atGate && openLevelCount <= oldOpenLevelCount) {
-            return Urgency.ROUTINE;
+            return ScanPriority.ROUTINE;
         }
         long headroomPercent = getHeadroom(row, Math.min(oldOpenLevelCount, openLevelCount - 1))
                 * 100
                 / Math.max(1, boundary.getTradingLimit(row));
         return headroomPercent >= (atGate ? MAX_IDLE_PERCENT_AT_GATE : MAX_IDLE_PERCENT)
-                ? Urgency.PROMPT
-                : Urgency.ROUTINE;
+                ? ScanPriority.PROMPT
+                : ScanPriority.ROUTINE;
     }
 
     private int countOpenLevels(int row) {
@@ -228,8 +228,8 @@ final class Offers {
     }
 
     /** Makes the next pass over the queue consider both rows of the slots in {@code [firstSlot, endSlot)}. */
-    void markImproved(int firstSlot, int endSlot, Urgency urgency) {
-        queueTimer.request(urgency);
+    void markImproved(int firstSlot, int endSlot, ScanPriority priority) {
+        queueTimer.request(priority);
         improvedRows.set(firstSlot * Horizon.ROWS_PER_SLOT, endSlot * Horizon.ROWS_PER_SLOT);
     }
 

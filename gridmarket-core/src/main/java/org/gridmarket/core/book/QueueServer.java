@@ -37,7 +37,7 @@ final class QueueServer {
                 trader.begin(order);
                 releaser.releaseExcess(order);
                 trader.commitAndEmitChanges(order, EventType.RELEASED);
-                book.markWindowImproved(order, Urgency.ROUTINE);
+                book.markWindowImproved(order, ScanPriority.ROUTINE);
                 closer.closeIfReleased(order);
             }
         }

@@ -4,13 +4,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.time.Horizon;
 
 /** The queued power of one direction by slot, sorted by the rent that it accepts and by rank. It is scratch space. */
 final class QueuedDemand {
     /** By rent level below the top one, the demand that accepts that rent and no more. */
-    private final long[][] priceLimitedWatts = new long[RentLadder.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
+    private final long[][] priceLimitedWatts = new long[RentCurve.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
 
     /** By service level, the demand that accepts any rent, in unranked slots, as the change from the slot before. */
     private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT + 1];
@@ -60,7 +60,7 @@ final class QueuedDemand {
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {
-        return rentLevel == RentLadder.TOP_LEVEL ? 0 : priceLimitedWatts[rentLevel][slot];
+        return rentLevel == RentCurve.TOP_LEVEL ? 0 : priceLimitedWatts[rentLevel][slot];
     }
 
     /** Adds the demand of {@code slot} that accepts any rent to {@code histogram}. */

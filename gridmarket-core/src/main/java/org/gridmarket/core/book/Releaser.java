@@ -61,7 +61,7 @@ final class Releaser {
                 orders.getDirection(order).getOpposite());
         awaitedRows.set(row);
         if (!book.hasReportedQueue(row)) {
-            book.curveTimer.request(Urgency.PROMPT);
+            book.curveTimer.request(ScanPriority.PROMPT);
         }
     }
 

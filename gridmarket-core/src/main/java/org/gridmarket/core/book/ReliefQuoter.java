@@ -16,7 +16,7 @@ import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -75,7 +75,7 @@ final class ReliefQuoter {
     void invalidateQuotes() {
         boolean mayHaveQuotes = !quotes.isEmpty() || (!offeredRowIds.isEmpty() && orders.getQueuedCount() > 0);
         if (mayHaveQuotes || !listRowsWithOppositeQueue().isEmpty()) {
-            timer.request(Urgency.PROMPT);
+            timer.request(ScanPriority.PROMPT);
         }
     }
 
@@ -198,7 +198,7 @@ final class ReliefQuoter {
                 }
             }
         }
-        book.workspace.reliefBudget.startScan(Urgency.PROMPT);
+        book.workspace.reliefBudget.startScan(ScanPriority.PROMPT);
         book.workspace.reliefBudget.consume(cost);
         return selectedOrders;
     }
@@ -265,7 +265,7 @@ final class ReliefQuoter {
     /** Returns the highest cost of relief that the operator's caps allow. */
     private int computeMaxCost(int row) {
         return getEnergyCost(row)
-                + RentLadder.capRent(boundary, row, horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
+                + RentCurve.capRent(boundary, row, horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
     }
 
     void closeSlot() {

@@ -21,7 +21,7 @@ final class ScanBudget {
     /** A small shard gets the budget of this many markets. */
     private static final int MIN_MARKET_COUNT = 500;
 
-    /** The share of one urgency. Scans of another urgency never delay it. */
+    /** The share of one priority. Scans of another priority never delay it. */
     private static final class Account {
         private static final int MAX_BACKOFF_MILLIS = 8000;
         private static final int MAX_SAVED_MILLIS = ShardClock.TICK_MILLIS;
@@ -42,33 +42,34 @@ final class ScanBudget {
     }
 
     private final int unitsPerMarketAndSecond;
-    private final Map<Urgency, Account> accounts = new EnumMap<>(Urgency.class);
-    private Urgency runningUrgency = Urgency.NONE;
+    private final Map<ScanPriority, Account> accounts = new EnumMap<>(ScanPriority.class);
+    private ScanPriority runningPriority = ScanPriority.NONE;
 
     ScanBudget(int unitsPerMarketAndSecond) {
         this.unitsPerMarketAndSecond = unitsPerMarketAndSecond;
-        EnumSet.range(Urgency.ROUTINE, Urgency.PROMPT).forEach(urgency -> accounts.put(urgency, new Account()));
+        EnumSet.range(ScanPriority.ROUTINE, ScanPriority.PROMPT)
+                .forEach(priority -> accounts.put(priority, new Account()));
     }
 
     void renew(int marketCount, long elapsedMillis) {
         long unitsPerSecond = (long) Math.max(marketCount, MIN_MARKET_COUNT) * unitsPerMarketAndSecond;
         accounts.forEach(
-                (urgency, account) -> account.renew(unitsPerSecond / 100 * urgency.budgetPercent, elapsedMillis));
+                (priority, account) -> account.renew(unitsPerSecond / 100 * priority.budgetPercent, elapsedMillis));
     }
 
     /** Returns whether a scan may start {@code waitedMillis} after its feeder could first have been scanned again. */
-    boolean allows(Urgency urgency, long waitedMillis) {
-        Account account = accounts.get(urgency);
+    boolean allows(ScanPriority priority, long waitedMillis) {
+        Account account = accounts.get(priority);
         return account == null || (account.remainingUnits > 0 && waitedMillis >= account.backoffMillis);
     }
 
-    void startScan(Urgency urgency) {
-        runningUrgency = urgency;
+    void startScan(ScanPriority priority) {
+        runningPriority = priority;
     }
 
     /** Charges the running scan. An immediate one is free. */
     void consume(int units) {
-        Account account = accounts.get(runningUrgency);
+        Account account = accounts.get(runningPriority);
         if (account != null) {
             account.remainingUnits -= units;
         }
@@ -76,7 +77,7 @@ final class ScanBudget {
 
     /** Charges a fill. A routine scan gets back what ranking the order cost, so a lower price soon fills a whole queue. */
     void consumeFill() {
-        consume(runningUrgency == Urgency.ROUTINE ? -RANKING_COST : FILL_COST);
+        consume(runningPriority == ScanPriority.ROUTINE ? -RANKING_COST : FILL_COST);
     }
 
     void transfer(Codec codec) {

@@ -5,7 +5,7 @@ import org.gridmarket.core.time.ShardClock;
 
 /**
  * Schedules a task that reads a feeder's whole queue. On a quiet shard it runs within two ticks. On a busy one, the {@link
- * ScanBudget} decides by urgency. Times are {@linkplain ShardClock#getSteadyMillis steady}.
+ * ScanBudget} decides by priority. Times are {@linkplain ShardClock#getSteadyMillis steady}.
  */
 final class ScanTimer {
     /** A longer queue is read in every second tick interval at most. */
@@ -15,7 +15,7 @@ final class ScanTimer {
 
     private final ShardClock clock;
     private final ScanBudget budget;
-    private Urgency urgency = Urgency.NONE;
+    private ScanPriority priority = ScanPriority.NONE;
     private long notBeforeMillis;
 
     ScanTimer(ShardClock clock, ScanBudget budget) {
@@ -23,38 +23,38 @@ final class ScanTimer {
         this.budget = budget;
     }
 
-    void request(Urgency newUrgency) {
-        if (newUrgency.compareTo(urgency) > 0) {
-            urgency = newUrgency;
+    void request(ScanPriority newPriority) {
+        if (newPriority.compareTo(priority) > 0) {
+            priority = newPriority;
         }
     }
 
     boolean isRequested() {
-        return urgency != Urgency.NONE;
+        return priority != ScanPriority.NONE;
     }
 
     /** Returns the time from which the requested scan may run. */
     long getDueMillis() {
-        if (urgency == Urgency.NONE) {
+        if (priority == ScanPriority.NONE) {
             return Long.MAX_VALUE;
         }
-        return urgency == Urgency.IMMEDIATE ? 0 : notBeforeMillis;
+        return priority == ScanPriority.IMMEDIATE ? 0 : notBeforeMillis;
     }
 
     boolean canStart() {
-        return isRequested() && budget.allows(urgency, clock.getSteadyMillis() - notBeforeMillis);
+        return isRequested() && budget.allows(priority, clock.getSteadyMillis() - notBeforeMillis);
     }
 
     /** Counts the requested scan as run. */
     void start(int queuedOrderCount) {
-        budget.startScan(urgency);
-        urgency = Urgency.NONE;
+        budget.startScan(priority);
+        priority = ScanPriority.NONE;
         notBeforeMillis =
                 queuedOrderCount <= MAX_SHORT_QUEUE_LENGTH ? 0 : clock.getSteadyMillis() + LONG_QUEUE_INTERVAL_MILLIS;
     }
 
     void transfer(Codec codec) {
-        urgency = Urgency.values()[codec.transfer(urgency.ordinal())];
+        priority = ScanPriority.values()[codec.transfer(priority.ordinal())];
         notBeforeMillis = codec.transfer(notBeforeMillis);
     }
 }

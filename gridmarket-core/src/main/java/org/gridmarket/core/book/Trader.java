@@ -241,7 +241,7 @@ final class Trader {
     /** A lower fill frees the device's rating, and lifts the cost floor of the home's opposite orders. */
     private void wakeSiblings(int order, int slot) {
         if (mayHaveQueuedSibling(order)) {
-            book.offers.markImproved(slot, slot + 1, Urgency.ROUTINE);
+            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
             for (QueueChanges changes : book.queueChanges) {
                 changes.record(slot, slot + 1, 0);
             }
@@ -289,10 +289,11 @@ final class Trader {
             boolean reachesNewSlots = queuedWh > 0
                     && (firstSlot < oldFirstSlot || endSlot > oldEndSlot || orders.getMaxCost(order) > oldMaxCost)
                     && !changes.hasQueue(firstSlot, endSlot);
-            book.curveTimer.request(reachesNewSlots || changes.isSignificant() ? Urgency.PROMPT : Urgency.ROUTINE);
+            book.curveTimer.request(
+                    reachesNewSlots || changes.isSignificant() ? ScanPriority.PROMPT : ScanPriority.ROUTINE);
         }
         if (orders.isReleasePending(order) || oldReleasePending) {
-            book.curveTimer.request(Urgency.ROUTINE);
+            book.curveTimer.request(ScanPriority.ROUTINE);
             book.queueChanges[direction.getOpposite().getIndex()].record(
                     0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)), 0);
         }

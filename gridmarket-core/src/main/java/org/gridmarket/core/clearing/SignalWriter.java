@@ -9,7 +9,7 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.time.Horizon;
 
 /** Turns a parent's summed curves into its children's targets, terms and grants. It holds scratch space only. */
@@ -56,7 +56,7 @@ final class SignalWriter {
         }
         Curve sum = scratchCurve;
         sums.copyTo(sum, row);
-        quotes.setRent(row, RentLadder.computeRent(boundary, row, findRentLevel(row, sum)));
+        quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = boundary.getCurtailmentLimit(row);
         boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))

@@ -23,7 +23,7 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
-import org.gridmarket.core.pricing.RentLadder;
+import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.relief.ReliefCoordinator;
@@ -260,8 +260,8 @@ final class Market {
     /** Unless the operator's caps cut a rent, all prices of the slot move with the energy price and nothing else changes. */
     private void applyPriceChange(int slot, int oldPrice, int newPrice) {
         if (oldPrice == Boundary.NO_PRICE
-                || RentLadder.isCapped(context.rules, oldPrice)
-                || RentLadder.isCapped(context.rules, newPrice)) {
+                || RentCurve.isCapped(context.rules, oldPrice)
+                || RentCurve.isCapped(context.rules, newPrice)) {
             allocator.invalidate(Horizon.toRow(slot, Direction.IMPORT));
             allocator.invalidate(Horizon.toRow(slot, Direction.EXPORT));
         } else {

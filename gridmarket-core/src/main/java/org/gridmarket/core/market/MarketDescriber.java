@@ -79,7 +79,7 @@ final class MarketDescriber {
                 price == null ? 0 : price.price(),
                 computePeakLoadingPermille(),
                 getBoundaryAgeMillis(),
-                getBoundaryAgeMillis() > link.getMaxAgeMillis(),
+                getBoundaryAgeMillis() > Link.MAX_AGE_MILLIS,
                 describeChangeStatus());
     }
 

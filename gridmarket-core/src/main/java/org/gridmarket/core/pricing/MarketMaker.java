@@ -18,7 +18,7 @@ import org.gridmarket.core.time.Horizon;
  * of that function, so no round trip gains money. Energy, not power, moves the price: a short fill moves it little.
  *
  * <pre>price = energy price + import rent - export rent
- * rent  = max(own level, boundary level) on the {@link RentLadder} </pre>
+ * rent  = max(own level, boundary level) on the {@link RentCurve} </pre>
  *
  * From the gate on, the own level is the one that clears the real queue.
  */
@@ -101,8 +101,8 @@ public final class MarketMaker {
 
     /** Returns the highest rent level of {@code row} whose cost is at most {@code maxCost}, or -1. */
     public int findHighestAcceptedLevel(int row, int maxCost) {
-        if (maxCost == Integer.MAX_VALUE || computeCostAtLevel(row, RentLadder.TOP_LEVEL) <= maxCost) {
-            return RentLadder.TOP_LEVEL;
+        if (maxCost == Integer.MAX_VALUE || computeCostAtLevel(row, RentCurve.TOP_LEVEL) <= maxCost) {
+            return RentCurve.TOP_LEVEL;
         }
         int level = -1;
         while (computeCostAtLevel(row, level + 1) <= maxCost) {
@@ -177,7 +177,7 @@ public final class MarketMaker {
         long allowanceWh = getAllowanceWh(row);
         long amount = 0;
         for (int level = boundaryLevel + 1; level <= topLevel; level++) {
-            amount += (netWh - RentLadder.computeThresholdWh(allowanceWh, level))
+            amount += (netWh - RentCurve.computeThresholdWh(allowanceWh, level))
                     * (computeRent(row, level) - computeRent(row, level - 1));
         }
         return amount;
@@ -190,7 +190,7 @@ public final class MarketMaker {
             return Math.max(level, rows.get(row, Row.GATE_LEVEL));
         }
         long allowanceWh = getAllowanceWh(row);
-        while (level < RentLadder.TOP_LEVEL && netWh >= RentLadder.computeThresholdWh(allowanceWh, level + 1)) {
+        while (level < RentCurve.TOP_LEVEL && netWh >= RentCurve.computeThresholdWh(allowanceWh, level + 1)) {
             level++;
         }
         return level;
@@ -201,6 +201,6 @@ public final class MarketMaker {
     }
 
     private int computeRent(int row, int level) {
-        return RentLadder.computeRent(boundary, row, level);
+        return RentCurve.computeRent(boundary, row, level);
     }
 }

@@ -10,19 +10,19 @@ class ScanBudgetTest {
     /** Prompt scans get one unit per millisecond. */
     private final ScanBudget budget = new ScanBudget(1);
 
-    private void runScan(Urgency urgency, int units) {
-        budget.startScan(urgency);
+    private void runScan(ScanPriority priority, int units) {
+        budget.startScan(priority);
         budget.consume(units);
     }
 
     @Test
-    void debtOfOneUrgencyDoesNotDelayAnother() {
-        runScan(Urgency.ELEVATED, 1_000_000);
+    void debtOfOnePriorityDoesNotDelayAnother() {
+        runScan(ScanPriority.ELEVATED, 1_000_000);
         budget.renew(MARKET_COUNT, 1000);
 
-        assertThat(budget.allows(Urgency.ELEVATED, Long.MAX_VALUE)).isFalse();
-        assertThat(budget.allows(Urgency.PROMPT, 0)).isTrue();
-        assertThat(budget.allows(Urgency.ROUTINE, 0)).isTrue();
+        assertThat(budget.allows(ScanPriority.ELEVATED, Long.MAX_VALUE)).isFalse();
+        assertThat(budget.allows(ScanPriority.PROMPT, 0)).isTrue();
+        assertThat(budget.allows(ScanPriority.ROUTINE, 0)).isTrue();
     }
 
     @Test
@@ -30,10 +30,10 @@ class ScanBudgetTest {
         budget.renew(MARKET_COUNT, 10_000);
         budget.renew(MARKET_COUNT, 25);
 
-        runScan(Urgency.PROMPT, 250 + 25 - 1);
-        assertThat(budget.allows(Urgency.PROMPT, 0)).isTrue();
-        runScan(Urgency.PROMPT, 1);
-        assertThat(budget.allows(Urgency.PROMPT, 0)).isFalse();
-        assertThat(budget.allows(Urgency.IMMEDIATE, 0)).isTrue();
+        runScan(ScanPriority.PROMPT, 250 + 25 - 1);
+        assertThat(budget.allows(ScanPriority.PROMPT, 0)).isTrue();
+        runScan(ScanPriority.PROMPT, 1);
+        assertThat(budget.allows(ScanPriority.PROMPT, 0)).isFalse();
+        assertThat(budget.allows(ScanPriority.IMMEDIATE, 0)).isTrue();
     }
 }

@@ -9,13 +9,13 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.time.Horizon;
 
 /** The eight rent levels that all markets share: zero up to 70% utilisation, then rising with the square of the level. */
-public final class RentLadder {
+public final class RentCurve {
     public static final int TOP_LEVEL = Summary.RENT_LEVEL_COUNT - 1;
 
     private static final int FREE_UTILISATION_PERMILLE = 700;
     private static final int PRICED_UTILISATION_PERMILLE = IntegerMath.PERMILLE - FREE_UTILISATION_PERMILLE;
 
-    private RentLadder() {}
+    private RentCurve() {}
 
     /** Returns the {@linkplain #capRent capped} rent of {@code level}. */
     public static int computeRent(Boundary boundary, int row, int level) {

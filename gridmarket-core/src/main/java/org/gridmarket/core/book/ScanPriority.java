@@ -1,7 +1,7 @@
 package org.gridmarket.core.book;
 
 /** How soon a feeder must read its queue again. */
-enum Urgency {
+enum ScanPriority {
     NONE(0),
     /** The queue or the position has drifted, and nobody waits for the result. */
     ROUTINE(7),
@@ -12,10 +12,10 @@ enum Urgency {
     /** A curtailment or a review waits, so the scan needs no budget. */
     IMMEDIATE(0);
 
-    /** What scans of this urgency may use, relative to the rate of their {@link ScanBudget}. */
+    /** What scans of this priority may use, relative to the rate of their {@link ScanBudget}. */
     final int budgetPercent;
 
-    Urgency(int budgetPercent) {
+    ScanPriority(int budgetPercent) {
         this.budgetPercent = budgetPercent;
     }
 }
