@@ -192,3 +192,25 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridmarket, shard: "1", severity: critical}
             exp_annotations: {summary: "Markets of shard 1 with a flow beyond their limit: 1."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gridmarket_shard_forecast_remaining_seconds{job="gridmarket", instance="a", shard="1"}', values: 22140-60x40}
+    alert_rule_test:
+      - {alertname: GridmarketForecastRunningOut, eval_time: 24m}
+      - alertname: GridmarketForecastRunningOut
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: warning}
+            exp_annotations: {summary: "A base-load forecast of shard 1 ends within six hours."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gridmarket_shard_missing_forecast_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: GridmarketForecastMissing, eval_time: 24m}
+      - alertname: GridmarketForecastMissing
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: warning}
+            exp_annotations: {summary: "A market of shard 1 trades on an assumed base load."}

@@ -44,6 +44,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The supply of {{ $labels.market }} ends within six hours."}
 
+      - alert: GridmarketForecastRunningOut
+        expr: min by (job, shard) (gridmarket_shard_forecast_remaining_seconds) < 6 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A base-load forecast of shard {{ $labels.shard }} ends within six hours."}
+
+      - alert: GridmarketForecastMissing
+        expr: max by (job, shard) (gridmarket_shard_missing_forecast_markets) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A market of shard {{ $labels.shard }} trades on an assumed base load."}
+
       - alert: GridmarketMarketOverloaded
         expr: max by (job, shard) (gridmarket_shard_overloaded_markets) > 0
         for: 1m

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.gridmarket.cli.demo.DemoServer;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
@@ -174,8 +175,27 @@ class DashboardTest {
         }
     }
 
+    @Test
+    void missingForecastAlertsUntilItIsPublished() {
+        publishZeroLoad("north", 26);
+        try {
+            openAsOperator();
+            browser.waitForText("#alerts", "north has no base-load forecast for 2 of its open slots");
+        } finally {
+            publishZeroLoad("north", 48);
+        }
+        browser.waitForText("#alerts", "No market is overloaded");
+    }
+
+    private static void publishZeroLoad(String marketId, int slotCount) {
+        List<BaseLoad> loads = LongStream.range(0, slotCount)
+                .mapToObj(slot -> new BaseLoad(SCENARIO.getStartMillis() + slot * BaseLoad.PERIOD_MILLIS, 0))
+                .toList();
+        client.getOperations().apply(new Operation.SetBaseLoad(marketId, loads)).join();
+    }
+
     private static void resetBaseLoad() {
-        setBaseLoad(0);
+        publishZeroLoad("south-1", 48);
         Browser.retryUntilPassing(
                 () -> assertThat(client.getQueries().getMarket("gsp").join().slots())
                         .allMatch(slot -> slot.baseLoadWatts() == 0));

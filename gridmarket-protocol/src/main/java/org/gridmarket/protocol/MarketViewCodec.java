@@ -39,6 +39,8 @@ public final class MarketViewCodec {
                 .setLiveOrderCount(market.liveOrderCount())
                 .setQueuedOrderCount(market.queuedOrderCount())
                 .setOwnQueuedWh(market.ownQueuedWh())
+                .setForecastRemainingMillis(market.forecastRemainingMillis())
+                .setAssumedSlotCount(market.assumedSlotCount())
                 .setFlowWatts(market.flowWatts())
                 .setImportLimitWatts(market.importLimitWatts())
                 .setExportLimitWatts(market.exportLimitWatts())
@@ -91,7 +93,9 @@ public final class MarketViewCodec {
                 market.getPeakLoadingPermille(),
                 market.getBoundaryAgeMillis(),
                 market.getCutOff(),
-                LimitViewCodec.decode(market.getChangeStatus()));
+                LimitViewCodec.decode(market.getChangeStatus()),
+                market.getForecastRemainingMillis(),
+                market.getAssumedSlotCount());
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {

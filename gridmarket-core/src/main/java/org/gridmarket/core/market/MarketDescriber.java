@@ -80,7 +80,25 @@ final class MarketDescriber {
                 computePeakLoadingPermille(),
                 getBoundaryAgeMillis(),
                 getBoundaryAgeMillis() > Link.MAX_AGE_MILLIS,
-                describeChangeStatus());
+                describeChangeStatus(),
+                computeForecastRemainingMillis(),
+                countAssumedSlots());
+    }
+
+    private long computeForecastRemainingMillis() {
+        int slot = 0;
+        while (slot < horizon.getSlotCount() && !capacity.isForecastMissing(slot)) {
+            slot++;
+        }
+        return Math.max(0, horizon.getStartMillis(slot) - horizon.getClock().getMarketMillis());
+    }
+
+    private int countAssumedSlots() {
+        int count = 0;
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            count += capacity.isForecastMissing(slot) && boundary.isOpen(Horizon.toRow(slot, Direction.IMPORT)) ? 1 : 0;
+        }
+        return count;
     }
 
     private ChangeStatus describeChangeStatus() {

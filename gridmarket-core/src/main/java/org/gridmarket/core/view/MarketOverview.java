@@ -12,6 +12,8 @@ import org.gridmarket.core.network.NetworkNode;
  * @param peakLoadingPermille the highest flow over the horizon as a share of the limit in its direction, up to 9,999
  * @param boundaryAgeMillis see {@link Quote}
  * @param cutOff whether the parent's signals are overdue
+ * @param forecastRemainingMillis the time until the first gap in the node's own forecast, or else the end of the horizon
+ * @param assumedSlotCount the open slots that trade on an assumed base load, because the node's own forecast is missing
  */
 public record MarketOverview(
         NetworkNode node,
@@ -27,4 +29,6 @@ public record MarketOverview(
         int peakLoadingPermille,
         long boundaryAgeMillis,
         boolean cutOff,
-        ChangeStatus changeStatus) {}
+        ChangeStatus changeStatus,
+        long forecastRemainingMillis,
+        int assumedSlotCount) {}

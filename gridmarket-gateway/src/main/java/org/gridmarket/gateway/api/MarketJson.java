@@ -22,7 +22,9 @@ record MarketJson(
         BigDecimal exportLimitKw,
         BigDecimal pricePerMwh,
         BigDecimal peakLoadingPercent,
-        ChangeStatusJson change) {
+        ChangeStatusJson change,
+        long forecastRemainingMillis,
+        int assumedSlotCount) {
 
     static MarketJson of(MarketOverview market) {
         return new MarketJson(
@@ -40,6 +42,8 @@ record MarketJson(
                 Units.toKilo(market.exportLimitWatts()),
                 Units.toPoundsPerMwh(market.price()),
                 BigDecimal.valueOf(market.peakLoadingPermille(), 1),
-                ChangeStatusJson.of(market.changeStatus()));
+                ChangeStatusJson.of(market.changeStatus()),
+                market.forecastRemainingMillis(),
+                market.assumedSlotCount());
     }
 }

@@ -36,6 +36,7 @@ final class MarketSearch {
         PENDING,
         CUT_OFF,
         OVERLOADED,
+        MISSING_FORECAST,
         ROOT
     }
 
@@ -132,6 +133,7 @@ final class MarketSearch {
     private boolean matchesState(MarketOverview market) {
         return (state != State.PENDING || market.changeStatus().isPending())
                 && (state != State.CUT_OFF || market.cutOff())
+                && (state != State.MISSING_FORECAST || market.assumedSlotCount() > 0)
                 && (state != State.OVERLOADED || market.changeStatus().overload() != null);
     }
 

@@ -184,7 +184,7 @@ paths:
         - name: state
           in: query
           description: Selects markets with a pending change, with an overdue parent, or with no parent.
-          schema: {type: string, enum: [overloaded, pending, cut_off, root]}
+          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend.
@@ -764,6 +764,8 @@ components:
         exportLimitKw: {type: number}
         pricePerMwh: {type: number}
         peakLoadingPercent: {type: number, description: "Saturates at 999.9."}
+        forecastRemainingMillis: {type: integer, format: int64, description: "Until the first gap in the node's own forecast, or the horizon's end."}
+        assumedSlotCount: {type: integer, description: "Open slots for which the node's own forecast is missing."}
         change: {$ref: "#/components/schemas/ChangeStatus"}
     MarketPage:
       type: object

@@ -9,8 +9,8 @@ const MAX_ALERTS_PER_KIND = 4;
 const MAX_LISTED_IDS = 5;
 
 export async function loadAlerts() {
-  const [overloaded, cutOff, pending] = await Promise.all(
-    ["overloaded", "cut_off", "pending"].map((state) =>
+  const [overloaded, cutOff, pending, missingForecast] = await Promise.all(
+    ["overloaded", "cut_off", "pending", "missing_forecast"].map((state) =>
       searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND }),
     ),
   );
@@ -23,6 +23,8 @@ export async function loadAlerts() {
     createOverflowNote(cutOff, "cut off"),
     ...pending.markets.map(createPendingAlert),
     createOverflowNote(pending, "pending"),
+    ...missingForecast.markets.map(createForecastAlert),
+    createOverflowNote(missingForecast, "without a forecast"),
   ];
   return alerts.some(Boolean)
     ? alerts
@@ -44,7 +46,11 @@ async function loadClusterAlerts() {
 
 /** @param {Market} market */
 export function createMarketAlerts(market) {
-  return [market.cutOff && createCutOffAlert(market), ...createChangeAlerts(market.marketId, market.change)];
+  return [
+    market.cutOff && createCutOffAlert(market),
+    market.assumedSlotCount > 0 && createForecastAlert(market),
+    ...createChangeAlerts(market.marketId, market.change),
+  ];
 }
 
 /**
@@ -76,6 +82,15 @@ function createOverloadAlert({ marketId, change: { overload } }) {
  */
 export function createAlert(colorClass, ...children) {
   return createElement("div", { class: `alert ${colorClass}` }, ...children);
+}
+
+/** @param {Market} market */
+function createForecastAlert({ marketId, assumedSlotCount }) {
+  return createAlert(
+    "warning",
+    createMarketLink(marketId),
+    ` has no base-load forecast for ${assumedSlotCount} of its open slots, and assumes its extremes.`,
+  );
 }
 
 /** @param {MarketPage} page */

@@ -26,6 +26,7 @@ interface Market extends MarketIdentity {
   exportLimitKw: number;
   pricePerMwh: number;
   peakLoadingPercent: number;
+  assumedSlotCount: number;
   change: ChangeStatus;
 }
 

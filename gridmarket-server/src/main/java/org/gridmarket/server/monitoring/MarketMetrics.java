@@ -46,6 +46,15 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
 
     private static void addCounts(Samples samples, List<MarketOverview> markets) {
         samples.addGauge("markets", "Markets of the shard", markets.size());
+        samples.addGauge(
+                "missing.forecast.markets",
+                "Markets that trade a slot on an assumed base load",
+                countMarkets(markets, market -> market.assumedSlotCount() > 0));
+        markets.stream()
+                .mapToLong(MarketOverview::forecastRemainingMillis)
+                .min()
+                .ifPresent(millis -> samples.addGauge(
+                        "forecast.remaining.seconds", "Market time until the first gap in a forecast", millis / 1000));
         LongSummaryStatistics overloads = markets.stream()
                 .map(market -> market.changeStatus().overload())
                 .filter(Objects::nonNull)

@@ -710,6 +710,8 @@ class HttpApiTest {
         String search = "/v1/markets?search=full-&sort=loading";
         waitUntil(() -> api.get(search).findValuesAsText("peakLoadingPercent").equals(List.of("100.0", "100.0")));
         assertThat(api.get(search).findValuesAsText("marketId")).containsExactly("full-7", "full-3");
+        assertThat(api.get(search + "&state=missing_forecast").findValuesAsText("forecastRemainingMillis"))
+                .containsExactly("0", "0");
     }
 
     private static double sumMetric(String series) {
