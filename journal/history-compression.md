@@ -35,9 +35,12 @@ is mostly noise: the link to the previous event 3.3 bytes, the device 3.3, the c
 Zstandard takes a quarter of the time, and parsing about a third. With file I/O and checksums, a whole segment costs 1.0 to 1.2 µs
 for each event.
 
-A larger block makes each step along a device's chain dearer. One step took 1.0 to 1.6 ms at 128 KiB, and 0.8 to 1.1 ms once
-decoding stopped at the record. **That is the price:** a device with 70 retained events now costs 60 ms to bill, and
-twice that to list from the oldest event, which walks the chain twice.
+A larger block makes each step along a device's chain dearer. One step takes 1.0 to 1.6 ms at 128 KiB. **That is the price:** a
+device with 70 retained events costs about 90 ms to bill, and up to twice that to list from its oldest event.
+
+**Wrong guess:** that only queries pay it. In a fault check, leaders answered about 4,000 commands every 22 s after an outage, which fits
+retried batches whose repeats each decoded a block. The last closed segment now stays raw, and chains share a 32 MiB cache of blocks.
+Decoding only as far as the record had taken 0.8 to 1.1 ms, but leaves nothing to cache.
 
 Expiry, a week later, costs 2.1 to 2.8 µs for each event, and leaves 7.5 bytes (fleet: 5.7) of [statements](statements.md).
 

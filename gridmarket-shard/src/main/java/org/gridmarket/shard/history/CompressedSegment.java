@@ -1,6 +1,9 @@
 package org.gridmarket.shard.history;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collections;
 import org.gridmarket.core.order.DeviceEvent;
@@ -15,6 +18,17 @@ final class CompressedSegment {
     private static final int BLOCK_BYTES = 128 << 10;
 
     private static final RecordKind[] KINDS = RecordKind.values();
+
+    /** For the whole process. The thousands of repeats in a retried batch need the same few blocks. */
+    private static final Cache<CacheKey, Block> CACHE = CacheBuilder.newBuilder()
+            .maximumWeight(32 << 20)
+            .weigher((CacheKey key, Block block) -> block.records().capacity())
+            .build();
+
+    private record CacheKey(Path file, int blockIndex, int checksum) {}
+
+    /** {@code records} may be shared, and must not be modified. */
+    record Block(long startPosition, ByteBuffer records) {}
 
     private CompressedSegment() {}
 
@@ -46,19 +60,31 @@ final class CompressedSegment {
         }
     }
 
-    /** Returns the records of the block that holds {@code position}, as far as they start before {@code limitPosition}. */
-    static RecordBuffer readBlock(BlockFile file, History.Segment segment, long position, long limitPosition)
+    /** Returns the block that holds {@code position}. A scan should not set {@code usesCache}, because it would empty the cache. */
+    static Block readBlock(BlockFile file, History.Segment segment, long position, boolean usesCache)
             throws IOException {
-        BlockIndex index = file.index();
-        int result = Collections.binarySearch(index.getPositionsList(), position);
+        int result = Collections.binarySearch(file.index().getPositionsList(), position);
         int blockIndex = result >= 0 ? result : -result - 2;
+        CacheKey key = new CacheKey(file.path(), blockIndex, file.index().getChecksums(blockIndex));
+        Block block = usesCache ? CACHE.getIfPresent(key) : null;
+        if (block == null) {
+            block = decodeBlock(file, segment, blockIndex);
+            if (usesCache) {
+                CACHE.put(key, block);
+            }
+        }
+        return block;
+    }
+
+    private static Block decodeBlock(BlockFile file, History.Segment segment, int blockIndex) throws IOException {
+        BlockIndex index = file.index();
         long endPosition =
                 blockIndex + 1 < index.getPositionsCount() ? index.getPositions(blockIndex + 1) : segment.endPosition();
         ColumnBlock block = ColumnBlock.createReader(file.readBlock(blockIndex));
         EventColumns events = new EventColumns(block);
         long startPosition = index.getPositions(blockIndex);
         RecordBuffer records = new RecordBuffer(startPosition, (int) (endPosition - startPosition));
-        while (records.getEndPosition() < Math.min(endPosition, limitPosition)) {
+        while (records.getEndPosition() < endPosition) {
             RecordKind kind = KINDS[(int) block.transferUnsigned(Column.RECORD_KIND, 0)];
             long previousPosition = transferLink(block, records.getEndPosition(), 0);
             if (kind.isEvent()) {
@@ -69,7 +95,7 @@ final class CompressedSegment {
                 records.append(kind, previousPosition, payload, payload.length);
             }
         }
-        return records;
+        return new Block(startPosition, records.getBytes());
     }
 
     private static long transferLink(ColumnBlock block, long position, long previousPosition) {

@@ -24,7 +24,9 @@ public final class HistoryReader implements Closeable {
     private final int readBytes;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowPosition;
-    private boolean windowStartsAtRecord;
+    /** Whether the window is a decompressed block, which starts at a record and is shared. */
+    private boolean windowIsBlock;
+
     private @Nullable FileChannel channel;
     private @Nullable Path channelFile;
     private @Nullable CompactedSegment compacted;
@@ -91,7 +93,7 @@ public final class HistoryReader implements Closeable {
             return true;
         } catch (InvalidRecordException exception) {
             loadWindow(position, 1);
-            long startPosition = windowStartsAtRecord
+            long startPosition = windowIsBlock
                     ? windowPosition
                     : history.getSegment(position).startPosition();
             for (long next = startPosition; next <= position; next = getNextPosition()) {
@@ -183,17 +185,12 @@ public final class HistoryReader implements Closeable {
         if (compressed == null || !compressed.path().equals(segment.file())) {
             compressed = BlockFile.open(segment.file());
         }
-        // A chain leads backward, so it needs nothing after its record.
-        boolean isForward = window.limit() > 0 && position >= windowPosition;
-        RecordBuffer records = CompressedSegment.readBlock(
-                compressed,
-                segment,
-                position,
-                isForward ? Long.MAX_VALUE : position + Math.max(requiredBytes, readBytes));
-        window = records.getBytes();
-        windowPosition = records.getStartPosition();
-        windowStartsAtRecord = true;
-        if (position + requiredBytes > records.getEndPosition()) {
+        CompressedSegment.Block block =
+                CompressedSegment.readBlock(compressed, segment, position, readBytes == RANDOM_READ_BYTES);
+        window = block.records();
+        windowPosition = block.startPosition();
+        windowIsBlock = true;
+        if (position + requiredBytes > windowPosition + window.limit()) {
             throw new InvalidRecordException(segment.file(), position);
         }
     }
@@ -211,11 +208,11 @@ public final class HistoryReader implements Closeable {
             channel = FileChannel.open(file);
             channelFile = file;
         }
-        window = window.capacity() < length
+        window = windowIsBlock || window.capacity() < length
                 ? ByteBuffer.allocate(length)
                 : window.clear().limit(length);
         windowPosition = position;
-        windowStartsAtRecord = false;
+        windowIsBlock = false;
         while (window.hasRemaining()) {
             if (channel.read(window, fileOffset + window.position()) < 0) {
                 window.limit(0);

@@ -21,11 +21,12 @@ public final class SegmentCompressor {
         this.history = history;
     }
 
-    /** Returns the closed raw segments that have no prepared file. */
+    /** Returns the raw segments that have no prepared file, except the last two, which retries and subscribers read. */
     public List<History.Segment> listPendingSegments() {
-        long endPosition = history.getEndPosition();
-        return history.listSegments().stream()
-                .filter(segment -> segment.form() == History.Form.RAW && segment.endPosition() < endPosition)
+        List<History.Segment> segments = history.listSegments();
+        return segments.stream()
+                .limit(Math.max(0, segments.size() - 2))
+                .filter(segment -> segment.form() == History.Form.RAW)
                 .filter(segment -> !preparedFilesByEndPosition.containsKey(segment.endPosition()))
                 .toList();
     }

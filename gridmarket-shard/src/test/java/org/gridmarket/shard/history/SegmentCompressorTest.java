@@ -29,6 +29,7 @@ class SegmentCompressorTest {
         history = new History(directory.resolve("history"), 1);
         appendRecords(20_000);
         appendRecords(1);
+        appendRecords(1);
         SegmentCompressor compressor = new SegmentCompressor(history);
         assertThat(compressor.listPendingSegments()).containsExactly(history.getSegment(0));
         rawBytes = ByteBuffer.wrap(Files.readAllBytes(history.getSegment(0).file()));
@@ -47,11 +48,24 @@ class SegmentCompressorTest {
     void restoresArbitraryEventsByteForByte() throws IOException {
         assertThat(history.listSegments())
                 .map(History.Segment::form)
-                .containsExactly(History.Form.COMPRESSED, History.Form.RAW);
+                .containsExactly(History.Form.COMPRESSED, History.Form.RAW, History.Form.RAW);
         try (HistoryReader reader = HistoryReader.createRandom(history)) {
             assertThat(reader.readBytes(0, rawBytes.limit()).mismatch(rawBytes)).isEqualTo(-1);
             assertThat(reader.isRecordPosition(positions.get(12_345))).isTrue();
             assertThat(reader.isRecordPosition(positions.get(12_345) + 1)).isFalse();
+        }
+    }
+
+    @Test
+    void readersShareABlockAndNeverOverwriteIt() throws IOException {
+        try (HistoryReader first = HistoryReader.createRandom(history);
+                HistoryReader second = HistoryReader.createRandom(history)) {
+            first.seek(0);
+            byte[] block = first.getArray();
+            first.seek(rawBytes.limit());
+            second.seek(0);
+
+            assertThat(second.getArray()).isSameAs(block);
         }
     }
 
