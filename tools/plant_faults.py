@@ -120,6 +120,22 @@ BUGS = {
         "--nodes 3 --kinds kill_leader",
         ("LIMITS",),
     ),
+    # A gateway that takes over a feed ignores its cursor, and so loses the events since the previous gateway died.
+    "gateway-ignores-cursor": PlantedBug(
+        "gateway.stream.EventFeed",
+        r"positionsByShardId = new TreeMap<>",
+        r"""if (!selection.positionsByShardId().isEmpty()) selection = EventSelection.fromCursor("now");
+        \g<0>""",
+        "--nodes 3 --kinds kill_leader",
+        ("EVENT_ORDER",),
+    ),
+    "standby-skips-entry": PlantedBug(
+        "replication.StateMachineDriver",
+        r"if \(record\.isMembership\(\)\) \{(?=\s+applied = record)",
+        "if (record.isMembership() || record.position().index() % 100 == 0) {",
+        "--nodes 3 --kinds kill_leader --standby",
+        ("DETERMINISM", *LOST_DATA),
+    ),
     "recovery-forgets-child": PlantedBug(
         "core.market.OperationHandler",
         r"addChildren\(market, List\.of\(addChild\.childId\(\)\)\);",

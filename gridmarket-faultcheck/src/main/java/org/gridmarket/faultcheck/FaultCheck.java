@@ -50,9 +50,6 @@ import org.gridmarket.server.launcher.ScenarioLoader;
 
 /** One run of the fault check. It ends at the first violation, and leaves its record in the output directory. */
 public final class FaultCheck {
-    /** Longer than any fault, so that a command without a decision is a violation. */
-    private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
-
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
     private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -224,6 +221,6 @@ public final class FaultCheck {
     }
 
     private static GridClient createClient(ClusterFile cluster) {
-        return GridClient.create(ClientOptions.of(cluster).withTimeout(CLIENT_TIMEOUT));
+        return GridClient.create(ClientOptions.of(cluster).withTimeout(Workload.CLIENT_TIMEOUT));
     }
 }

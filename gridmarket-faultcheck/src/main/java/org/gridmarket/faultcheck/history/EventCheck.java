@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.gridmarket.client.CommandResult;
@@ -20,6 +21,7 @@ final class EventCheck implements Consumer<Observation> {
     private final EventEncoder encoder = new EventEncoder();
     private final Map<String, DeviceRecord> devices = new HashMap<>();
 
+    private List<String> feedPrefixes = List.of();
     private boolean isRereading;
 
     private static final class DeviceRecord {
@@ -27,6 +29,7 @@ final class EventCheck implements Consumer<Observation> {
         final LongList eventHashes = new LongArrayList();
 
         long deliveredCount;
+        long relayedCount;
         long redeliveredCount;
         long countAtPageRequest;
         long countAtSettlement;
@@ -44,6 +47,10 @@ final class EventCheck implements Consumer<Observation> {
         } else if (observation instanceof Observation.EventDelivered delivered) {
             DeviceRecord device = getDevice(delivered.event().getDeviceId());
             device.deliveredCount = checkSuccessor(delivered.event(), device.deliveredCount);
+        } else if (observation instanceof Observation.FeedOpened feed) {
+            feedPrefixes = feed.deviceIdPrefixes();
+        } else if (observation instanceof Observation.EventRelayed relayed) {
+            checkRelayedEvent(relayed.event());
         } else if (observation instanceof Observation.EventRedelivered redelivered) {
             DeviceRecord device = getDevice(redelivered.event().getDeviceId());
             device.redeliveredCount = checkSuccessor(redelivered.event(), device.redeliveredCount);
@@ -60,6 +67,19 @@ final class EventCheck implements Consumer<Observation> {
         } else if (observation instanceof Observation.RunEnded) {
             devices.forEach(this::checkCompleteness);
         }
+    }
+
+    private void checkRelayedEvent(DecodedEvent event) {
+        findings.checkThat(
+                Promise.TOKEN_SCOPE,
+                isInFeed(event.getDeviceId()),
+                () -> "the aggregator received " + EventAudit.describeEvent(event));
+        DeviceRecord device = getDevice(event.getDeviceId());
+        device.relayedCount = checkSuccessor(event, device.relayedCount);
+    }
+
+    private boolean isInFeed(String deviceId) {
+        return feedPrefixes.stream().anyMatch(deviceId::startsWith);
     }
 
     /** Returns the sequence of {@code event}. */
@@ -111,6 +131,13 @@ final class EventCheck implements Consumer<Observation> {
                 () -> "device '" + deviceId + "' saw event " + device.countAtSettlement
                         + ", but its subscriptions end at " + device.deliveredCount + " and "
                         + device.redeliveredCount);
+        if (isInFeed(deviceId)) {
+            findings.checkThat(
+                    Promise.EVENT_ORDER,
+                    device.relayedCount >= device.countAtSettlement,
+                    () -> "device '" + deviceId + "' saw event " + device.countAtSettlement
+                            + ", but the aggregator's feed ends at " + device.relayedCount);
+        }
     }
 
     private DeviceRecord getDevice(String deviceId) {

@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.history;
 
+import java.util.List;
 import java.util.Map;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventPage;
@@ -32,6 +33,12 @@ public sealed interface Observation {
 
     /** An event from the subscription that stays open through all faults. */
     record EventDelivered(int shardId, DecodedEvent event) implements Observation {}
+
+    /** An aggregator has subscribed, through a gateway, to all events of its devices. */
+    record FeedOpened(List<String> deviceIdPrefixes) implements Observation {}
+
+    /** An event from the aggregator's feed, which also stays open through all faults. */
+    record EventRelayed(DecodedEvent event) implements Observation {}
 
     /** An event from a second reading of the retained history, after the last fault. */
     record EventRedelivered(DecodedEvent event) implements Observation {}
@@ -92,7 +99,7 @@ public sealed interface Observation {
     record SettlementReceived(Settlement settlement) implements Observation {}
 
     /**
-     * Both subscriptions have passed every event that existed at {@link SettlementRequested}, when every shard's clock had
+     * All subscriptions have passed every event that existed at {@link SettlementRequested}, when every shard's clock had
      * reached {@code marketMillis}.
      */
     record RunEnded(long marketMillis) implements Observation {}

@@ -5,6 +5,7 @@ public enum Promise {
     DURABILITY("no acknowledged decision or delivered event is lost or changed"),
     EXACTLY_ONCE("each command executes once, and a repeat gets the first decision"),
     EVENT_ORDER("each device's events arrive gapless and in order"),
+    TOKEN_SCOPE("an aggregator receives only its own devices' events"),
     RETENTION("events and decisions expire, but never within the retention"),
     LINEARIZABLE_READS("a read reflects everything acknowledged before it"),
     CHANGE_ORDER("an operator's change executes at most once, and never after a later one"),

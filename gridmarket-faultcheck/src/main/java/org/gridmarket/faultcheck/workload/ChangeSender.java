@@ -25,7 +25,6 @@ import org.gridmarket.faultcheck.history.Recorder;
 /** Sends an operator's changes over HTTP, with no id, each attempt through a random node. Thread-safe. */
 final class ChangeSender {
     private static final ObjectMapper MAPPER = new ObjectMapper();
-    private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(5);
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(
             HttpURLConnection.HTTP_BAD_REQUEST, HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_CONFLICT);
@@ -50,10 +49,10 @@ final class ChangeSender {
      */
     Outcome applyChange(Change change, Random random)
             throws InterruptedException, ExecutionException, TimeoutException {
-        long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + Workload.CLIENT_TIMEOUT.toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
             Duration timeout = Duration.ofMillis(random.nextLong(500, 2000));
-            Outcome outcome = startAttempt(change, random.nextBoolean() ? timeout : CHANGE_TIMEOUT, random)
+            Outcome outcome = startAttempt(change, random.nextBoolean() ? timeout : Workload.CLIENT_TIMEOUT, random)
                     .copy()
                     .completeOnTimeout(Outcome.UNKNOWN, timeout.toMillis(), TimeUnit.MILLISECONDS)
                     .get();
@@ -62,12 +61,12 @@ final class ChangeSender {
             }
             Thread.sleep(RETRY_DELAY_MILLIS);
         }
-        throw new TimeoutException("no node answered " + change + " in " + CHANGE_TIMEOUT.toSeconds() + " s");
+        throw new TimeoutException("no node answered " + change + " in " + Workload.CLIENT_TIMEOUT.toSeconds() + " s");
     }
 
     /** Starts one attempt, and does not wait for its answer. */
     CompletableFuture<Outcome> startAttempt(Change change, Random random) {
-        return startAttempt(change, CHANGE_TIMEOUT, random);
+        return startAttempt(change, Workload.CLIENT_TIMEOUT, random);
     }
 
     private CompletableFuture<Outcome> startAttempt(Change change, Duration timeout, Random random) {

@@ -9,7 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gridmarket.client.CommandRequest;
-import org.gridmarket.client.GridClient;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
@@ -23,7 +22,7 @@ final class CommandTraffic {
 
     private static final long GAP_LENGTH = 1_000_000_000;
 
-    private final GridClient client;
+    private final TradingClients clients;
     private final Recorder recorder;
     private final Random random;
     private final List<DeviceScript> scripts = new CopyOnWriteArrayList<>();
@@ -31,8 +30,9 @@ final class CommandTraffic {
     private final long intervalNanos;
     private long nextSendNanos = System.nanoTime();
 
-    CommandTraffic(GridClient client, Recorder recorder, List<Device> devices, int commandsPerSecond, Random random) {
-        this.client = client;
+    CommandTraffic(
+            TradingClients clients, Recorder recorder, List<Device> devices, int commandsPerSecond, Random random) {
+        this.clients = clients;
         this.recorder = recorder;
         this.random = random;
         devices.forEach(this::addDevice);
@@ -90,7 +90,10 @@ final class CommandTraffic {
         Observation.CommandSent request =
                 new Observation.CommandSent(intent, script.getFeederId(), command, nextSendNanos);
         recorder.addObservation(request);
-        client.send(command, script.getFeederId(), result -> {
+        // One client keeps a device's new commands in order. A repeat may take either path.
+        boolean prefersGateway =
+                intent == Observation.Intent.NEW ? command.deviceId().hashCode() % 2 == 0 : random.nextBoolean();
+        clients.selectClient(command.deviceId(), prefersGateway).send(command, script.getFeederId(), result -> {
             recorder.addObservation(new Observation.CommandAnswered(request, result, System.nanoTime()));
             if (intent == Observation.Intent.NEW) {
                 script.handleResult(command, result);

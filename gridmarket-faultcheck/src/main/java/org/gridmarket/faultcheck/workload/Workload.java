@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
@@ -35,16 +36,20 @@ import org.gridmarket.faultcheck.history.Slots;
 /** The clients of a run: devices, operators and readers, each on its own thread. It records all that they observe. */
 public final class Workload implements AutoCloseable {
 
-    private static final long DELIVERY_TIMEOUT_MINUTES = 5;
+    /** Longer than any fault, so that a command without a decision is a violation. */
+    public static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
 
     private final GridClient client;
+    private final TradingClients tradingClients;
     private final Recorder recorder;
     private final PageTraffic pages;
     private final SettingReader settings;
     private final List<Device> allDevices;
     private final boolean expiresEvents;
     private final EventSubscription events;
+    private final EventSubscription relayedEvents;
     private final QuoteSubscription quotes;
+    private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> loops = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
@@ -66,12 +71,27 @@ public final class Workload implements AutoCloseable {
         recorder.addObservation(new Observation.SettingsLoaded(scenario.collectSettings()));
         Random seeds = new Random(options.seed());
         clock = Futures.await(client.getQueries().getClock());
-        events = client.subscribeEvents(
+        tradingClients = new TradingClients(ClientOptions.of(cluster).withTimeout(CLIENT_TIMEOUT));
+        GridClient aggregator = tradingClients.getAggregatorClient();
+        recorder.addObservation(new Observation.FeedOpened(TradingClients.AGGREGATOR_PREFIXES));
+        relayedEvents = aggregator.subscribeEvents(
                 EventSelection.FROM_START,
-                (shardId, event) -> recorder.addObservation(new Observation.EventDelivered(shardId, event)));
+                (shardId, event) -> recorder.addObservation(new Observation.EventRelayed(event)));
+        relayedQuotes = aggregator.subscribeQuotes(
+                scenario.listFeederIds(),
+                quote -> recorder.addObservation(new Observation.QuoteReceived(quote, System.nanoTime())));
+        events = tradingClients
+                .getDirectClient()
+                .subscribeEvents(
+                        EventSelection.FROM_START,
+                        (shardId, event) -> recorder.addObservation(new Observation.EventDelivered(shardId, event)));
         CommandTraffic commands = new CommandTraffic(
-                client, recorder, scenario.getDevices(), options.commandsPerSecond(), new Random(seeds.nextLong()));
-        quotes = client.subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
+                tradingClients,
+                recorder,
+                scenario.getDevices(),
+                options.commandsPerSecond(),
+                new Random(seeds.nextLong()));
+        quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
@@ -154,7 +174,13 @@ public final class Workload implements AutoCloseable {
 
     /** Throws the failure of any loop or subscription that has ended. */
     public void checkRunning() throws InterruptedException, ExecutionException {
-        for (Future<?> task : Iterables.concat(loops, List.of(events.getCompletion(), quotes.getCompletion()))) {
+        for (Future<?> task : Iterables.concat(
+                loops,
+                List.of(
+                        events.getCompletion(),
+                        relayedEvents.getCompletion(),
+                        quotes.getCompletion(),
+                        relayedQuotes.getCompletion()))) {
             if (task.isDone()) {
                 task.get();
             }
@@ -167,7 +193,7 @@ public final class Workload implements AutoCloseable {
         for (Future<?> loop : loops) {
             loop.get();
         }
-        client.awaitIdle();
+        tradingClients.awaitIdle();
         long marketMillis = client.getQueries().listShards().get().values().stream()
                 .mapToLong(ShardState::marketMillis)
                 .min()
@@ -177,6 +203,7 @@ public final class Workload implements AutoCloseable {
                 client.getQueries().getSettlement(0, Long.MAX_VALUE).get();
         awaitDelivery(events, settlement.positionsByShardId());
         recorder.addObservation(new Observation.SettlementReceived(settlement));
+        awaitDelivery(relayedEvents, settlement.positionsByShardId());
         rereadHistory(settlement.positionsByShardId());
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
@@ -201,13 +228,16 @@ public final class Workload implements AutoCloseable {
 
     private static void awaitDelivery(EventSubscription subscription, Map<Integer, Long> positions)
             throws InterruptedException, ExecutionException, TimeoutException {
-        subscription.awaitPositions(positions).get(DELIVERY_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+        subscription.awaitPositions(positions).get(CLIENT_TIMEOUT.toMinutes(), TimeUnit.MINUTES);
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
         events.close();
+        relayedEvents.close();
         quotes.close();
+        relayedQuotes.close();
+        tradingClients.close();
     }
 }

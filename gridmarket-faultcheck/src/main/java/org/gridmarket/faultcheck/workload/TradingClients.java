@@ -1,0 +1,57 @@
+package org.gridmarket.faultcheck.workload;
+
+import java.util.List;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.TokenScope;
+
+/** The two paths of the devices' traffic: direct streams to the leaders, and an aggregator's stream to a gateway. */
+final class TradingClients implements AutoCloseable {
+    /** It omits one substation, whose events the gateway must withhold. */
+    static final List<String> AGGREGATOR_PREFIXES = List.of("s0-", "s1-", "s2-");
+
+    private final GridClient directClient;
+    private final GridClient gatewayClient;
+    private final GridClient aggregatorClient;
+
+    TradingClients(ClientOptions options) {
+        directClient = GridClient.create(options.withPath(ClientOptions.Path.DIRECT));
+        gatewayClient = GridClient.create(options.withPath(ClientOptions.Path.GATEWAY));
+        TokenScope scope = TokenScope.newBuilder()
+                .setName("aggregator")
+                .setRole(TokenScope.Role.AGGREGATOR)
+                .addAllDeviceIdPrefixes(AGGREGATOR_PREFIXES)
+                .build();
+        aggregatorClient = gatewayClient.withToken(
+                Futures.await(directClient.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope))
+                        .getSecret());
+    }
+
+    GridClient getDirectClient() {
+        return directClient;
+    }
+
+    GridClient getAggregatorClient() {
+        return aggregatorClient;
+    }
+
+    /** Only the aggregator's devices can use the gateway. */
+    GridClient selectClient(String deviceId, boolean prefersGateway) {
+        return prefersGateway && AGGREGATOR_PREFIXES.stream().anyMatch(deviceId::startsWith)
+                ? aggregatorClient
+                : directClient;
+    }
+
+    void awaitIdle() throws InterruptedException {
+        directClient.awaitIdle();
+        aggregatorClient.awaitIdle();
+    }
+
+    @Override
+    public void close() {
+        directClient.close();
+        gatewayClient.close();
+    }
+}
