@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -186,25 +187,32 @@ def parse_violations(output: str) -> list[str]:
     ]
 
 
+def check_bug(name: str) -> bool:
+    """Prints and returns whether the check catches the bug `name`. A missed bug's record is kept."""
+    start_seconds = time.monotonic()
+    scratch_directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
+    output = run_check(BUGS[name], scratch_directory)
+    expected_pattern = "|".join(BUGS[name].expected_violations)
+    violations = [violation for violation in parse_violations(output) if re.match(expected_pattern, violation)]
+    if not violations:
+        print(f"MISSED  {name}\n{output}", flush=True)
+        return False
+    shutil.rmtree(scratch_directory)
+    print(f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {violations[0]}", flush=True)
+    return True
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=BUGS, help="repeatable; by default all")
-    names = parser.parse_args().bug or list(BUGS)
+    parser.add_argument("--jobs", type=int, default=1, help="bugs to check at once; each needs about 3 cores")
+    arguments = parser.parse_args()
+    if arguments.jobs < 1:
+        parser.error(f"--jobs {arguments.jobs} is not positive")
     subprocess.run([PROJECT_DIRECTORY / "gridmarket", "--help"], stdout=subprocess.DEVNULL, check=True)
-    missed_count = 0
-    for name in names:
-        start_seconds = time.monotonic()
-        scratch_directory = Path(tempfile.mkdtemp(prefix=f"{name}-"))
-        output = run_check(BUGS[name], scratch_directory)
-        expected_pattern = "|".join(BUGS[name].expected_violations)
-        violations = [violation for violation in parse_violations(output) if re.match(expected_pattern, violation)]
-        if violations:
-            shutil.rmtree(scratch_directory)
-            print(f"caught  {name} in {time.monotonic() - start_seconds:.0f} s: {violations[0]}", flush=True)
-        else:
-            missed_count += 1
-            print(f"MISSED  {name}\n{output}", flush=True)
-    return 1 if missed_count else 0
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = list(executor.map(check_bug, arguments.bug or BUGS))
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":
