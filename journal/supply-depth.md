@@ -70,7 +70,20 @@ requires an immediate fill there. The wait has a cost: on `city_churn`, orders f
 | Slices | 6.90, 6.45, 5.56 | 8.3, 8.3, 7.6 | 532 |
 | Final | 7.35, 6.47, 5.62 | 8.6, 8.0, 7.3 | 541 |
 
-A round visits every feeder of its root twice. A minimum interval between rounds, and reports of changed slots only, were not tried.
+A round visits every feeder of its root twice, and under load one followed another. `RoundBudget` now charges each round a time per
+feeder, with a burst of 15 s. On the same benchmark, with 750 feeders, one run each:
+
+| ms per feeder | Ticks, % of a core | Spread, % of charges | MWh booked after the 10 s fill |
+|---|---|---|---|
+| "Final" above | 7.5 | 1.58 | 1,290 |
+| 0, with the affected slots found once per signal | 7.1 | 1.58 | 1,290 |
+| **2** | 5.4 | 1.54 | 1,289 |
+| 4 | 5.4 | 1.75 | 1,196 |
+| 8 | 5.8 | 2.01 | 1,121 |
+| 16 | 5.7 | 1.98 | 1,113 |
+
+On seed 8311, which was not used to choose, three pairs went from 7.8, 7.0 and 6.8% to 5.8, 5.3 and 6.8%, with a spread of 0.9% in both.
+The effect on messages between shards was not measured. Reports of changed slots only were not tried.
 A tree with one tranche per slot, or without trades and publications, runs no round.
 
 ## Faults that the tests found

@@ -123,24 +123,23 @@ public final class FeederSlices {
         if (!curvesChanged && !signalChanged && firstNewSlot == horizon.getSlotCount()) {
             return;
         }
-        BitSet grantedSlots = new BitSet();
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            long epochSlot = firstEpochSlot + slot;
-            if (curvesChanged && !curves.hasSameEdges(oldCurves, epochSlot)) {
+        BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
+        for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
+            if (!curves.hasSameEdges(oldCurves, firstEpochSlot + slot)) {
                 recordNewEdges(slot, oldCurves);
             }
-            if (signalChanged && curves.countTranches(epochSlot) > 1 && isAffected(epochSlot, oldSignal)) {
-                grantedSlots.set(slot, applyResult(slot, oldSignal));
-            }
+        }
+        BitSet grantedSlots = new BitSet();
+        for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
+            grantedSlots.set(slot, applyResult(slot, oldSignal));
         }
         reportDue |= signal.share() != oldSignal.share();
         if (signal.round().open() && !signal.round().equals(oldSignal.round())) {
             prepare();
         }
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            long epochSlot = firstEpochSlot + slot;
-            if (curves.countTranches(epochSlot) > 0
-                    && (curvesChanged || slot >= firstNewSlot || (signalChanged && isAffected(epochSlot, oldSignal)))) {
+        affectedSlots.set(curvesChanged ? 0 : firstNewSlot, horizon.getSlotCount());
+        for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
+            if (curves.countTranches(firstEpochSlot + slot) > 0) {
                 refreshSlot(slot, priceListener);
             }
         }
@@ -159,6 +158,17 @@ public final class FeederSlices {
             requestedSlots.set(slot);
             reportDue = true;
         }
+    }
+
+    private BitSet findAffectedSlots(SliceSignal oldSignal) {
+        BitSet slots = new BitSet();
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            if (curves.countTranches(firstEpochSlot + slot) > 1 && isAffected(firstEpochSlot + slot, oldSignal)) {
+                slots.set(slot);
+            }
+        }
+        return slots;
     }
 
     private boolean isAffected(long epochSlot, SliceSignal oldSignal) {

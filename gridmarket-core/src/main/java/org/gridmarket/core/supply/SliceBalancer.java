@@ -25,6 +25,7 @@ public final class SliceBalancer {
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
+    private final RoundBudget budget;
     private Link[] children = new Link[0];
 
     /** The link's signal as last passed on to the children. */
@@ -37,6 +38,7 @@ public final class SliceBalancer {
         this.boundary = boundary;
         horizon = boundary.getHorizon();
         link = boundary.getLink();
+        budget = new RoundBudget(horizon.getClock());
         signal = link.getSliceSignal();
     }
 
@@ -223,6 +225,7 @@ public final class SliceBalancer {
         long[] levelsWh = new long[horizon.getSlotCount()];
         signal.round().levelsWh().addTo(levelsWh, firstEpochSlot);
         boolean requested = false;
+        boolean exempt = feedersChanged;
         for (int slot = 0; slot < levelsWh.length && report.reachableShare() > 0; slot++) {
             long epochSlot = firstEpochSlot + slot;
             if (link.getCurves().countTranches(epochSlot) > 1
@@ -230,13 +233,17 @@ public final class SliceBalancer {
                             || report.requestCounts().get(epochSlot) > 0
                             || hasMissedTranche(report, epochSlot))) {
                 requested = true;
+                exempt |= hasMissedTranche(report, epochSlot);
                 includedSlots[slot] = 1;
                 levelsWh[slot] = computeLevelWh(report, epochSlot);
             }
         }
-        if (!requested) {
+        // Only requests stay in the reports, so only they can wait for the budget.
+        reportDue = requested && !exempt && !budget.allowsRound();
+        if (!requested || reportDue) {
             return signal.round().close();
         }
+        budget.consumeRound(report.reachableCount());
         // The clock keeps a root that has lost entries from using an id again.
         return new BalancingRound(
                 Math.max(signal.round().id() + 1, horizon.getClock().getRealMillis()),
@@ -275,6 +282,7 @@ public final class SliceBalancer {
         signal = link.getSliceSignal();
         if (codec.getVersion() > 1) {
             codec.transferBits(reachableChildren);
+            budget.transfer(codec);
             reportDue = codec.transfer(reportDue);
         }
     }
