@@ -79,7 +79,7 @@ final class MarketDescriber {
                 price == null ? 0 : price.price(),
                 computePeakLoadingPermille(),
                 getBoundaryAgeMillis(),
-                getBoundaryAgeMillis() > Link.MAX_AGE_MILLIS,
+                getBoundaryAgeMillis() > link.getMaxAgeMillis(),
                 describeChangeStatus(),
                 computeForecastRemainingMillis(),
                 countAssumedSlots());

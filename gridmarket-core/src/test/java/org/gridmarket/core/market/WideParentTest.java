@@ -8,6 +8,7 @@ import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.view.MarketOverview;
 import org.junit.jupiter.api.Test;
 
 class WideParentTest {
@@ -30,6 +31,7 @@ class WideParentTest {
         grid.runPriceRounds();
         assertThat(messages.size()).as("messages in 5 s").isLessThan(8 * FEEDER_COUNT);
         assertThat(grid.getChangeStatus("gsp").unreachableChildIds()).isEmpty();
+        assertThat(grid.getQueries("feeder-7").listMarkets()).noneMatch(MarketOverview::cutOff);
 
         grid.place("a", buy(5000).withSlots(6, 6));
         grid.runPriceRounds();
