@@ -1,0 +1,59 @@
+# Rent buys relief
+
+## Problem
+
+Two gold homes bid up to £500/MWh for 10 kWh each behind a 10 kW feeder, energy cost £100, and a battery there offered 10 kWh at
+£105. Nothing traded, because rent stopped at £0.49. A higher top rent traded at about £175, since rent had eight levels.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raise the local price to the marginal ask | Rejected on paper. A 100 Wh offer at £500 reprices all the headroom that the gate opens. Sellers are paid before any buyer fills, so three homes can queue, sell and cancel at the operator's cost |
+| Pair queued orders with offers, at the ask | Chosen. Only the pair's energy has the price, and the money nets to zero |
+| Lock the bid before the sale | Not built. A cancel would have to wait or pay, and a locked order would miss free headroom |
+
+The binding market runs a round: count offers, count bids, recall allowance for the sellers, sell, buy, close. Messages leave at
+once, not on ticks: three round trips over three shards would take nine ticks, or 2.25 s. On one shard a round ends inside one input.
+
+A round has one price, for asks within £5/MWh. One round per distinct ask would be too slow for a hundred batteries, and one price
+for all would let a small dear offer set it.
+
+A home cannot sell above the price of its own buy in the slot. Two homes can still book headroom and sell relief to a third.
+The advance share, the cap and the buyer's limit price bound that.
+
+`max_curve_rent` is now 0, because it charged from 70% utilisation, where nothing binds. Alone, that changed energy bought by at most
+0.02% on seven scenarios (seed 41). The cost is that quotes show no rent by default.
+
+## Measurements
+
+The case above buys 20 kWh at a mean of £102.50. At clock speed 1, 99.5% of the relief trades 250 ms after the offer. The last
+47 Wh trade inside the running slot, because a queue ahead of the gate is spread evenly and hides them.
+
+Seed 77, not used while building; built-in scenarios at scale 0.0005, generators for three days. Each cell is kWh bought and the mean
+£/MWh. All runs passed the audit and the independent run checker. The last two columns isolate relief. The first also differs by
+supply slices, the policy and minimum powers.
+
+| Scenario | 1a2d0ab | b732d32, `max_relief_rent=0` | b732d32 |
+|---|---|---|---|
+| `ample` | 17,094, 42.50 | 17,061, 44.55 | 17,061, 44.55 |
+| `evening-peak` | 15,858, 33.73 | 15,777, 43.56 | 15,799, 43.45 |
+| `export-congestion` | 8,918, 16.56 | 8,908, 17.99 | 8,908, 17.99 |
+| `city_churn` | 24,327, 77.38 | 24,635, 81.59 | 24,682, 81.75 |
+| `cold_suburb` | 29,585, 105.64 | 29,745, 116.99 | 29,738, 116.96 |
+| `rural_solar` | 20,772, 77.05 | 20,655, 78.77 | 20,789, 78.98 |
+
+Relief adds at most 0.65% here. Network rent is within £0.0002 of zero: each fill rounds to whole Wh.
+
+## What failed
+
+- **Reversing unsold relief** (e6b1383). A sale whose buyer had withdrawn was curtailed, so nobody could gain from a cancelled bid.
+  The benchmark and the fault simulation both reported curtailments without a derating. Fills are now firm, and the rent account
+  pays. **This leaves a gap:** homes that time a cancel inside a round between shards gain up to `max_relief_rent` on one lot per
+  attempt, even if no other order fills. Charging a counted bid for its withdrawal would close it.
+- **Both directions in one round** counted an order as seller and as buyer. Ten of 5,000 fault runs failed: nine by such
+  curtailments, and one because a feeder kept the estimated curve that a sale reports.
+- **Wrong guess:** that a scan budget made the cost negligible. With four million devices and no commands, relief took 38% of a node.
+  Rounds without a trade rescanned their feeders twice a second, and a scan was charged for rows, not for the windows that it reads.
+  Backoff, full charging and a budget of 100 in place of 320 were measured together, once: `ParentBenchmark -DsellerPercent=10`
+  fell from 18.4 to 13.4 ms per tick in the feeders, against 9.1 ms without sellers.
