@@ -43,6 +43,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private static final long BATCHED_APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Until then, compilation and page faults make the CPU time of an entry say nothing about the machine. */
+    private static final long WARM_UP_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
@@ -55,6 +58,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private final BusyTimer applyTimer = new BusyTimer();
     private final AtomicLong applyCostNanos = new AtomicLong();
+    private final long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
     private final DeferredApply deferred;
     /** Excludes the worker of {@link #deferred} while the library loads a snapshot. */
     private final Object stateLock = new Object();
@@ -232,7 +236,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
-        applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
+        if (System.nanoTime() - warmUpEndNanos > 0) {
+            applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
+        }
         replayCost.recordEntry(position.index(), cpuNanos);
         applied = position;
     }
