@@ -42,3 +42,19 @@ for whoever changes engine state. `UpgradeTest` starts it, compares the API's an
   the same log, and must recover from its peers. So the replicas refuse, and `cluster start` fails at once with their message,
   where it used to wait five minutes.
 - As a zip the fixture took 5.7 MB. A solid xz archive shares the replicas' bytes, and takes 0.86 MB.
+
+## Reaching every rule
+
+Four of ten changed constants left that digest the same: its simulations lasted hours, and histories, caps and the cold start act over days.
+The digest now adds two four-day fault simulations with every order's rank, advance limit and counted energy, and a second hash over the
+values of all named integer constants. A hash of the bytecode would miss nothing, but would change with every refactoring and compiler.
+
+`tools/mutate_rules.py` at 94a5104 raised each constant by a quarter, and swapped each `min` and `max` of the policy:
+
+| Mutants | Behaviour hash differs | A simulation fails | Only the constants' hash differs | Undetected |
+|---|---|---|---|---|
+| 68 in the policy | 61 | 5 | 2 | 0 |
+| 90 elsewhere | 36 | 8 | 46 | 0 |
+
+The fourth column includes input limits and thresholds that need large books. It is overstated, because only the mutated file is recompiled,
+and other classes keep the inlined value. Changed logic behind such a threshold can still pass unnoticed.

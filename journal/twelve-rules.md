@@ -102,6 +102,32 @@ city's worst 1% of homes 16 points. The last column is `StrategyTest`'s silver h
 No setting tried both closes the exploit and spares the city. The cap, the history and the bucket now share one row per home, but
 remain three rules.
 
+## Fresh seeds, before and after
+
+Means over seeds 7101 to 7103, at 1a2d0ab and 94a5104. Triples are gold / silver / bronze, and prices are in £/MWh.
+
+| Case | % of optimum before | After | Worst 1% before | After | Price before | After |
+|---|---|---|---|---|---|---|
+| `city-fortnight` | 91.8 | 92.5 | 88 / 58 / 70 | 86 / 69 / 77 | 79 / 81 / 85 | 80 / 85 / 90 |
+| `suburb-fortnight` | 98.2 | 98.5 | 99 / 94 / 93 | 98 / 94 / 93 | 99 / 104 / 108 | 102 / 119 / 125 |
+| `rural-fortnight` | 98.0 | 97.9 | 98 / 96 / 94 | 97 / 96 / 92 | 72 / 77 / 75 | 73 / 77 / 75 |
+| `city-day` | 90.9 | 92.6 |  |  | 73 / 75 / 79 | 74 / 79 / 85 |
+| `suburb-day` | 97.8 | 98.0 |  |  | 115 / 118 / 130 | 120 / 129 / 148 |
+| `rural-day` | 98.2 | 98.4 |  |  | 54 / 64 / 67 | 60 / 65 / 66 |
+| `shortage-50` | 98.7 | 98.2 | 95 / 92 / 92 | 94 / 89 / 84 | 30 / 28 / 28 | 31 / 38 / 39 |
+| `evening-peak` | 98.1 | 97.7 |  |  | 51 / 59 / 70 | 56 / 67 / 80 |
+| `export-day` | 96.9 | 94.9 |  |  | 42 / 42 / 41 | 42 / 42 / 42 |
+| `ample` | 100.0 | 100.0 |  |  | 66 / 65 / 66 | 67 / 67 / 67 |
+
+"After" also has supply slices, which charge each tranche at its price, so whoever fills last pays more. On the tuning seeds the policy alone
+moved the mean price by at most 1.2%; I did not separate the two by level.
+
+The project's own generator lost what had been fitted to it: 2 points of energy on `export-day`, and 3 to 8 of fairness for silver and
+bronze on `shortage-50`. The rural generator's sells reach 100% of the optimum under any rules, so the ablation could not see the first loss.
+An independent generator with scarce, short selling windows might justify another part-slot rule.
+
+One full-size supply point served 91.72% of buys at clock speed 1, and 91.67% at 120. The other eleven were not run, for lack of CPU time.
+
 ## Depots
 
 Rank, demand cap, device rating and cost floors each walked the home's list of orders, so every scan was quadratic. Now lists are per
