@@ -92,3 +92,7 @@ subscription at 2,048 queued events, through the class that the gRPC gateway use
 
 In one run on three TLS nodes, 40 batches of 4,000 commands took 71 to 240 ms each after a first of 721 ms. A reader that stalled
 for 4 s, and whose node was killed, received all 160,000 events once and in order.
+
+At first the response waited for the stream's own subscription to hear from every shard. A backlog could pause that subscription
+first, so about one request in five with a lost cursor waited 3 s and got 200 and an abort instead of 410. A separate subscription that
+discards its events now checks the cursor.

@@ -1,11 +1,15 @@
 package org.gridmarket.gateway.api;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
@@ -50,14 +54,38 @@ final class FleetEventRoutes {
             String message = "token '" + caller.name() + "' or its role has too many fleet streams on this node";
             throw new HttpException(HttpStatus.TOO_MANY_REQUESTS_429, "too_many_streams", message);
         }
-        FleetEventStream stream = new FleetEventStream(client, selection, shardIds, () -> streamCounts.add(caller, -1));
-        return stream.awaitOpening()
-                .completeOnTimeout(null, OPENING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .whenComplete((opened, failure) -> {
+        return resolveSelection(client, selection, shardIds)
+                .thenApply(resolved -> Response.eventStream(
+                        new FleetEventStream(client, resolved, () -> streamCounts.add(caller, -1))))
+                .whenComplete((response, failure) -> {
                     if (failure != null) {
-                        stream.close();
+                        streamCounts.add(caller, -1);
                     }
-                })
-                .thenApply(opened -> Response.eventStream(stream));
+                });
+    }
+
+    /**
+     * Has every shard check its position, and replaces "now" with positions, before the response starts. The stream's own
+     * subscription cannot do that, because one shard's backlog may pause it before another shard has answered.
+     */
+    private static CompletableFuture<EventSelection> resolveSelection(
+            GridClient client, EventSelection selection, Set<Integer> shardIds) {
+        Map<Integer, Long> firstPositions = new ConcurrentHashMap<>();
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        EventSubscription probe = client.subscribeEventBatches(selection, (shardId, events, watermark) -> {
+            firstPositions.putIfAbsent(
+                    shardId, events.isEmpty() ? watermark : events.get(0).getPosition());
+            if (firstPositions.keySet().containsAll(shardIds)) {
+                answered.complete(null);
+            }
+        });
+        return CompletableFuture.anyOf(answered, probe.getCompletion())
+                .completeOnTimeout(null, OPENING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApplyAsync(checked -> {
+                    probe.close();
+                    Map<Integer, Long> positions = new HashMap<>(selection.fromStart() ? Map.of() : firstPositions);
+                    positions.putAll(selection.positionsByShardId());
+                    return EventSelection.fromCursor(probe.formatCursor(positions));
+                });
     }
 }

@@ -3,11 +3,9 @@ package org.gridmarket.gateway.api;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,8 +32,6 @@ final class FleetEventStream implements Response.StreamedBody {
 
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final Map<Integer, Long> sentPositions;
-    private final Set<Integer> unopenedShardIds;
-    private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final Runnable onClose;
     private final EventFeed feed;
     private CompletableFuture<Void> readable = CompletableFuture.allOf();
@@ -47,18 +43,12 @@ final class FleetEventStream implements Response.StreamedBody {
 
     private record Message(List<DecodedEvent> events, String cursor) {}
 
-    FleetEventStream(GridClient client, EventSelection selection, Set<Integer> shardIds, Runnable onClose) {
+    FleetEventStream(GridClient client, EventSelection selection, Runnable onClose) {
         this.onClose = onClose;
         sentPositions = new TreeMap<>(selection.positionsByShardId());
-        unopenedShardIds = new HashSet<>(shardIds);
         synchronized (this) {
             feed = new EventFeed(client, selection, this, this::addBatch, this::watchSubscription);
         }
-    }
-
-    /** Completes when every shard has accepted the cursor, and fails if one refuses it. */
-    CompletableFuture<Void> awaitOpening() {
-        return opened;
     }
 
     @Override
@@ -87,9 +77,6 @@ final class FleetEventStream implements Response.StreamedBody {
         }
         if (!events.isEmpty()) {
             readable.complete(null);
-        }
-        if (unopenedShardIds.remove(shardId) && unopenedShardIds.isEmpty()) {
-            opened.complete(null);
         }
     }
 
@@ -132,7 +119,6 @@ final class FleetEventStream implements Response.StreamedBody {
 
     private synchronized @Nullable Void recordFailure(Throwable cause) {
         failure = cause;
-        opened.completeExceptionally(cause);
         readable.complete(null);
         return null;
     }

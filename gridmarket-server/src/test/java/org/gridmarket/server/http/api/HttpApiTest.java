@@ -374,7 +374,18 @@ class HttpApiTest {
             assertThatThrownBy(() -> lines.forEachRemaining(line -> {})).isInstanceOf(UncheckedIOException.class);
         }
         api.call(400, "GET", "/v1/events?after=yesterday", "");
-        api.call(410, "GET", "/v1/events?after=start-1.zzzzzzzzzzzz", "");
+        // The refusal of shard 1 races with the backlog of the other shards.
+        for (int attempt = 0; attempt < 15; attempt++) {
+            api.call(410, "GET", "/v1/events?after=start-1.zzzzzzzzzzzz", "");
+        }
+        received.clear();
+        try (Stream<String> stream = api.openEventStream("/v1/events", "now")) {
+            api.post("/v1/devices/fleet-south/commands", formatCancel(2501));
+            for (Iterator<String> lines = stream.iterator(); !received.containsKey("fleet-south"); ) {
+                readFleetMessage(lines, received);
+            }
+        }
+        assertThat(received.get("fleet-south")).containsExactly(2501);
     }
 
     private static String readFleetMessage(Iterator<String> lines, ListMultimap<String, Integer> sequencesByDevice) {
