@@ -10,6 +10,7 @@ import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.protocol.v1.QuoteUpdate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and encodes each subscribed market's quote once per tick, for all of a leader's subscribers. It is thread-safe. */
 public final class SharedQuotes {
@@ -21,18 +22,39 @@ public final class SharedQuotes {
     private final Map<String, Revision> revisionsByMarketId = new HashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
 
-    /** A market's quote at one tick, and its difference from the quote at {@code previousTick}. */
-    private record Revision(long tick, long previousTick, long readNanos, Quote quote, QuoteUpdate difference) {
+    /** A market's quote from {@code tick} through {@code checkedTick}, and its encodings. */
+    private static final class Revision {
+        final long tick;
+        long checkedTick;
+        private final long previousTick;
+        private final long readNanos;
+        private final Quote quote;
+        private @Nullable QuoteUpdate difference;
+        private @Nullable QuoteUpdate complete;
+
+        Revision(@Nullable Revision previous, long tick, long readNanos, Quote quote) {
+            this.tick = tick;
+            this.readNanos = readNanos;
+            this.quote = quote;
+            previousTick = previous == null ? 0 : previous.tick;
+            difference = previous == null ? null : QuoteUpdateCodec.encodeDifference(previous.quote.slots(), quote);
+        }
 
         QuoteUpdate getUpdate(long knownTick, long nowNanos) {
-            QuoteUpdate update =
-                    knownTick == previousTick ? difference : QuoteUpdateCodec.encodeDifference(List.of(), quote);
-            long waitMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
-            return waitMillis <= MAX_AGE_ERROR_MILLIS
+            if (difference != null && knownTick == previousTick) {
+                difference = correctAge(difference, nowNanos);
+                return difference;
+            }
+            complete = correctAge(
+                    complete == null ? QuoteUpdateCodec.encodeDifference(List.of(), quote) : complete, nowNanos);
+            return complete;
+        }
+
+        private QuoteUpdate correctAge(QuoteUpdate update, long nowNanos) {
+            long ageMillis = quote.ageMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
+            return ageMillis - update.getAgeMillis() <= MAX_AGE_ERROR_MILLIS
                     ? update
-                    : update.toBuilder()
-                            .setAgeMillis(quote.ageMillis() + waitMillis)
-                            .build();
+                    : update.toBuilder().setAgeMillis(ageMillis).build();
         }
     }
 
@@ -55,11 +77,11 @@ public final class SharedQuotes {
         long nowNanos = System.nanoTime();
         for (int index = 0; index < knownTicks.length; index++) {
             Revision revision = revisionsByMarketId.get(marketIds.get(index));
-            if (revision == null || revision.tick() != tick) {
+            if (revision == null || revision.checkedTick != tick) {
                 batch.setHasAbsentMarket(true);
-            } else if (knownTicks[index] != tick) {
+            } else if (knownTicks[index] != revision.tick) {
                 batch.addUpdates(revision.getUpdate(knownTicks[index], nowNanos));
-                knownTicks[index] = tick;
+                knownTicks[index] = revision.tick;
             }
         }
         return batch.build();
@@ -69,7 +91,7 @@ public final class SharedQuotes {
         List<String> outdatedIds = marketIds.stream()
                 .filter(id -> {
                     Revision revision = revisionsByMarketId.get(id);
-                    return revision == null || revision.tick() != tick;
+                    return revision == null || revision.checkedTick != tick;
                 })
                 .toList();
         if (outdatedIds.isEmpty()) {
@@ -82,18 +104,13 @@ public final class SharedQuotes {
                         .toList());
         long readNanos = System.nanoTime();
         for (Quote quote : quotes) {
-            revisionsByMarketId.compute(
-                    quote.marketId(),
-                    (id, previous) -> previous == null
-                            ? new Revision(
-                                    tick, 0, readNanos, quote, QuoteUpdateCodec.encodeDifference(List.of(), quote))
-                            : new Revision(
-                                    tick,
-                                    previous.tick(),
-                                    readNanos,
-                                    quote,
-                                    QuoteUpdateCodec.encodeDifference(
-                                            previous.quote().slots(), quote)));
+            Revision revision = revisionsByMarketId.get(quote.marketId());
+            // A reader between a tick and its count has seen that tick's version already.
+            if (revision == null || revision.quote.version() != quote.version()) {
+                revision = new Revision(revision, tick, readNanos, quote);
+                revisionsByMarketId.put(quote.marketId(), revision);
+            }
+            revision.checkedTick = tick;
         }
     }
 }

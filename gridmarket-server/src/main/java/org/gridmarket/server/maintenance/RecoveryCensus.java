@@ -43,7 +43,6 @@ public final class RecoveryCensus implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_SECONDS = 3;
 
     private final ControlProposer proposer;
-    private final ShardHost shards;
     private final LeaderSender sender;
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("census", true));
@@ -51,7 +50,6 @@ public final class RecoveryCensus implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
     public RecoveryCensus(ControlProposer proposer, ShardHost shards, NodeRequests nodes) {
         this.proposer = proposer;
-        this.shards = shards;
         sender = request -> nodes.sendRequest(request).orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         executor.scheduleWithFixedDelay(
                 () -> shards.listReplicas().forEach(this::checkShard),

@@ -21,10 +21,6 @@ public final class GatewayTokens {
     private final Map<String, String> secretsByNodeId = new ConcurrentHashMap<>();
     private final Map<ByteString, Caller> callersBySecretHash = new ConcurrentHashMap<>();
 
-    public static boolean isGateway(Caller caller) {
-        return caller.name().startsWith(NAME_PREFIX);
-    }
-
     public String issueToken(String nodeId) {
         return secretsByNodeId.computeIfAbsent(nodeId, id -> {
             String secret = Tokens.generateSecret();
