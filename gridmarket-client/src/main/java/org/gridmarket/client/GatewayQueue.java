@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.WireLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ final class GatewayQueue {
     private final Map<String, List<PendingCommand>> blockedByDeviceId = new HashMap<>();
     private long nextNumber;
     private long lastAnsweredNumber;
-    private long retryNanos;
+    private long retryNanos = System.nanoTime();
 
     /** The first command sent since the window was last halved. The refusal of an earlier one says nothing new. */
     private long windowStartNumber;
@@ -91,8 +92,22 @@ final class GatewayQueue {
                 .add(command);
     }
 
+    /** Keeps a command that met a sequence gap and returns true, if an earlier one of its device is still unanswered. */
+    boolean tryRetryGap(PendingCommand command) {
+        Command late = command.command();
+        // The gap can overtake the refusal that caused it.
+        if (!blockedByDeviceId.containsKey(late.deviceId())
+                && inFlightByNumber.values().stream()
+                        .map(PendingCommand::command)
+                        .anyMatch(other -> other.sequence() < late.sequence()
+                                && other.deviceId().equals(late.deviceId()))) {
+            blockedByDeviceId.put(late.deviceId(), new ArrayList<>());
+        }
+        return tryJoinBlocked(command);
+    }
+
     /** Keeps {@code command} and returns true, if an earlier command of its device awaits another attempt. */
-    boolean tryJoinBlocked(PendingCommand command) {
+    private boolean tryJoinBlocked(PendingCommand command) {
         List<PendingCommand> blocked = blockedByDeviceId.isEmpty()
                 ? null
                 : blockedByDeviceId.get(command.command().deviceId());

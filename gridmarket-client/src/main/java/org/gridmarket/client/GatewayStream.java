@@ -261,7 +261,7 @@ final class GatewayStream implements CommandPath {
 
     private boolean tryRetry(PendingCommand command, CommandResult result) {
         if (!(result instanceof CommandResult.Failed failed)) {
-            return result instanceof CommandResult.Gap && queue.tryJoinBlocked(command);
+            return result instanceof CommandResult.Gap && queue.tryRetryGap(command);
         }
         ClientException exception = failed.exception();
         boolean isOverload = exception.getKind() == ClientException.Kind.OVERLOADED;

@@ -26,9 +26,24 @@ class GatewayQueueTest {
         queue.unblock(startNanos);
         assertThat(describe(queue.takeBatch())).containsExactly("b1");
 
-        assertThat(queue.tryJoinBlocked(queue.removeInFlight(1))).isTrue();
+        assertThat(queue.tryRetryGap(queue.removeInFlight(1))).isTrue();
         queue.unblock(startNanos + Target.SILENCE_NANOS);
         assertThat(describe(queue.takeBatch())).containsExactly("a1", "a2", "a3");
+    }
+
+    @Test
+    void retriesAGapThatOvertakesTheRefusalOfAnEarlierCommand() {
+        submit("a", 1);
+        submit("a", 2);
+        submit("b", 2);
+        queue.takeBatch();
+
+        assertThat(queue.tryRetryGap(queue.removeInFlight(2))).isFalse();
+        assertThat(queue.tryRetryGap(queue.removeInFlight(1))).isTrue();
+        queue.block(queue.removeInFlight(0), startNanos);
+        queue.unblock(startNanos);
+
+        assertThat(describe(queue.takeBatch())).containsExactly("a1", "a2");
     }
 
     @Test
