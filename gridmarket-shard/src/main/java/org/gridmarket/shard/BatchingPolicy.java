@@ -14,6 +14,7 @@ import org.gridmarket.protocol.Rounds;
 final class BatchingPolicy {
     static final long ENTRY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
+    private static final long LONG_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int IN_FLIGHT_BUDGET_COUNT = 3;
     private static final int MIN_COMMANDS_PER_ENTRY = 64;
     private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
@@ -44,6 +45,11 @@ final class BatchingPolicy {
     void recordTickCost(long applyNanos) {
         sustainedTickCostNanos = Math.min(lastTickCostNanos, applyNanos);
         lastTickCostNanos = applyNanos;
+    }
+
+    /** Returns whether a tick costs several times as much as the messages and the fsync of another entry. */
+    boolean isTickLong() {
+        return sustainedTickCostNanos > LONG_TICK_NANOS;
     }
 
     /** Returns 250 ms, or more if ticks would otherwise take over two thirds of the apply thread and queue up. */

@@ -64,6 +64,7 @@ final class Sequencer {
     private int inFlightEntryCount;
     private int inFlightCommandCount;
     private int inFlightOperationBatchCount;
+    private boolean tickDeferred;
     private boolean stopped;
 
     /** The clock and the log. */
@@ -243,13 +244,16 @@ final class Sequencer {
             scheduleNextEntry();
             return null;
         }
-        Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos);
-        nextEntryNanos = policy.findNextEntryNanos(environment.getRounds(), nowNanos);
+        // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
+        boolean isTickDue = nowNanos >= nextTickNanos;
+        tickDeferred = isTickDue && !tickDeferred && !commands.isEmpty() && policy.isTickLong();
+        Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
+        nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(environment.getRounds(), nowNanos);
         countInFlight(proposal, 1);
         return proposal;
     }
 
-    private Proposal buildProposal(long marketMillis, long nowNanos) {
+    private Proposal buildProposal(long marketMillis, long nowNanos, boolean hasTick) {
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
                 .setRulesVersion(environment.getRulesVersion())
@@ -257,7 +261,7 @@ final class Sequencer {
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(nowNanos / TimeSource.NANOS_PER_MILLI)
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));
-        if (nowNanos >= nextTickNanos) {
+        if (hasTick) {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();
         }
