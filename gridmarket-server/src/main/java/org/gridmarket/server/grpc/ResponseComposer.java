@@ -1,15 +1,9 @@
 package org.gridmarket.server.grpc;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.gridmarket.core.order.Command;
-import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.BatchResult;
@@ -18,11 +12,9 @@ import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.Overloaded;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
-import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.shard.BatchOutcome;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.history.EntryRecords;
-import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseComposer {
     /** A response ends at the first reply or event that takes it past this many bytes read or written. */
     private static final int RESPONSE_BUDGET_BYTES = 512 << 10;
+
+    /** A client takes a silent stream for a failed one and repeats its batches, so long reads span several responses. */
+    private static final long REPEAT_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int MIN_RETRY_AFTER_MILLIS = 250;
     /** With the client's jitter, it resumes before the second of commands that it has queued is decided. */
@@ -44,11 +39,14 @@ final class ResponseComposer {
     private final StreamFeeds feeds;
     private final long subscriptionBytes;
     private final TradeResponse.Builder response = TradeResponse.newBuilder();
+    private final RepeatReader repeats;
+    private @Nullable Reply unfinishedReply;
     private long budgetBytes;
     private boolean subscriptionsPaused;
 
     ResponseComposer(ShardLeader leader, Caller caller, OpenStream request) {
         this.leader = leader;
+        this.repeats = new RepeatReader(leader.getState());
         this.feeds = new StreamFeeds(leader, caller);
         this.events =
                 request.hasEvents() ? new EventSubscription(caller.getScope(), request.getEvents(), leader) : null;
@@ -72,6 +70,11 @@ final class ResponseComposer {
         return subscriptionBytes + feeds.estimateBytes();
     }
 
+    /** Returns whether the last response ended before a reply that was already taken. */
+    boolean hasUnfinishedReply() {
+        return unfinishedReply != null;
+    }
+
     /** Returns whether an event subscription lags. Any thread may call it. */
     boolean hasUnsentEvents() {
         return (events != null && events.getPosition() < leader.getPublishedPosition()) || feeds.hasUnsentItems();
@@ -88,15 +91,21 @@ final class ResponseComposer {
             throws IOException {
         // Read before the replies: every decision before this position then has its reply in the queue.
         long publishedPosition = leader.getPublishedPosition();
+        long deadlineNanos = System.nanoTime() + REPEAT_BUDGET_NANOS;
         budgetBytes = RESPONSE_BUDGET_BYTES;
         subscriptionsPaused = pausesSubscriptions;
         try (HistoryReader reader =
                 HistoryReader.createSequential(leader.getState().getHistory())) {
-            Reply reply;
-            while (budgetBytes > 0 && (reply = replies.get()) != null) {
-                addReply(reader, reply);
+            Reply reply = unfinishedReply;
+            if (reply != null) {
+                addReply(reader, reply, deadlineNanos);
             }
-            addEvents(reader, publishedPosition, isTick);
+            while (unfinishedReply == null && budgetBytes > 0 && (reply = replies.get()) != null) {
+                addReply(reader, reply, deadlineNanos);
+            }
+            if (unfinishedReply == null) {
+                addEvents(reader, publishedPosition, isTick);
+            }
             feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
         if (quotes != null && isTick && !subscriptionsPaused) {
@@ -107,8 +116,13 @@ final class ResponseComposer {
         return result;
     }
 
-    private void addReply(HistoryReader reader, Reply reply) throws IOException {
+    private void addReply(HistoryReader reader, Reply reply, long deadlineNanos) throws IOException {
         BatchOutcome outcome = reply.outcome();
+        if (outcome != null && !repeats.readAnswers(outcome, deadlineNanos)) {
+            unfinishedReply = reply;
+            return;
+        }
+        unfinishedReply = null;
         TradeItem.Builder item = TradeItem.newBuilder();
         if (outcome == null) {
             int delayMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS);
@@ -121,7 +135,7 @@ final class ResponseComposer {
                     .setDecisions(readDecisions(reader, outcome))
                     .setBatchIntervalMillis(leader.getRounds().getIntervalMillis())
                     .setIdealSendNanos(reply.idealSendNanos())
-                    .addAllUndecided(listUndecided(outcome))
+                    .addAllUndecided(repeats.takeUndecided(outcome))
                     .setMinRoutingVersion(leader.getState().getMinRoutingVersion()));
         }
         TradeItem builtItem = item.build();
@@ -161,38 +175,5 @@ final class ResponseComposer {
             decisions.setWatermark(leader.getState().getEpochs().toPosition(outcome.endPosition()));
         }
         return decisions;
-    }
-
-    private List<UndecidedCommand> listUndecided(BatchOutcome outcome) throws IOException {
-        if (outcome.repeats().isEmpty()) {
-            return outcome.rejections();
-        }
-        List<UndecidedCommand> undecided = new ArrayList<>(outcome.rejections());
-        try (HistoryReader reader = HistoryReader.createRandom(leader.getState().getHistory())) {
-            for (BatchOutcome.Repeat repeat : outcome.repeats()) {
-                try {
-                    undecided.add(answerRepeat(reader, repeat));
-                } catch (ExpiredEventsException exception) {
-                    undecided.add(UndecidedCommand.newBuilder()
-                            .setIndex(repeat.index())
-                            .setDecisionExpired(true)
-                            .build());
-                }
-            }
-        }
-        undecided.sort(Comparator.comparingInt(UndecidedCommand::getIndex));
-        return undecided;
-    }
-
-    private UndecidedCommand answerRepeat(HistoryReader reader, BatchOutcome.Repeat repeat) throws IOException {
-        Command command = repeat.command();
-        ByteString decision = leader.getState()
-                .getDeviceHistory()
-                .readDecision(reader, command.deviceId(), repeat.lastPosition(), command.sequence());
-        Command original = Objects.requireNonNull(DecodedEvent.decode(decision).getCommand());
-        UndecidedCommand.Builder answer = UndecidedCommand.newBuilder().setIndex(repeat.index());
-        return original.computeFingerprint() == command.computeFingerprint()
-                ? answer.setRepeatedDecision(decision).build()
-                : answer.setPayloadConflict(true).build();
     }
 }

@@ -167,7 +167,7 @@ final class TradeSender implements ShardLeader.Listener {
         }
         account.setTransportBytes(0);
         TradeResponse response = composeResponse(currentComposer);
-        if (response.getItemsCount() > 0) {
+        if (response.getItemsCount() > 0 || currentComposer.hasUnfinishedReply()) {
             observer.onNext(response);
             if (!observer.isReady()) {
                 account.setTransportBytes(READY_THRESHOLD_BYTES + (long) response.getSerializedSize());
@@ -176,7 +176,9 @@ final class TradeSender implements ShardLeader.Listener {
         if (readingPaused.getAndSet(false)) {
             requestNextMessage();
         }
-        if (!replies.isEmpty() || (currentComposer.hasUnsentEvents() && !isMemoryExhausted())) {
+        if (!replies.isEmpty()
+                || currentComposer.hasUnfinishedReply()
+                || (currentComposer.hasUnsentEvents() && !isMemoryExhausted())) {
             schedulePass();
         }
     }
@@ -199,7 +201,10 @@ final class TradeSender implements ShardLeader.Listener {
     }
 
     private void endIfDue() {
-        boolean isAnswered = halfClosed && unansweredCount.get() == 0;
+        ResponseComposer currentComposer = composer;
+        boolean isAnswered = halfClosed
+                && unansweredCount.get() == 0
+                && (currentComposer == null || !currentComposer.hasUnfinishedReply());
         ShardReplica replica = redirectingReplica;
         Throwable cause = failure;
         if (replica != null) {
