@@ -129,6 +129,19 @@ class SequencerTest {
     }
 
     @Test
+    void answersCommandsBeforeALongTick() {
+        log.cpuUtilization = 0.9;
+        log.tickCostMillis = 25;
+        runLoad(2000, 4);
+        maxLatencyMillis.clear();
+        runLoad(5000, 4);
+
+        // A round, the commit and 160 commands, but not the tick.
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(55);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(350);
+    }
+
+    @Test
     void spacesOutTicksThatTakeLongerThanTheirInterval() {
         log.tickCostMillis = 300;
         runLoad(10_000, 4);
