@@ -86,14 +86,17 @@ final class SlowLeaderDetector {
 
     /** Returns whether the follower should lead. It needs no new report, which a slow leader takes long to get. */
     boolean isFollowerMuchFaster(String followerId, boolean isInBackoff, Progress leader, long nowNanos) {
-        NavigableMap<Long, Comparison> comparisons = getComparisons(followerId, nowNanos);
+        NavigableMap<Long, Comparison> history = getComparisons(followerId, nowNanos);
+        // An older comparison would stretch a window over a pause or an earlier term.
+        NavigableMap<Long, Comparison> comparisons =
+                history.tailMap(nowNanos - (SATURATION_WINDOW + 1) * BACKOFF_WINDOW_FACTOR * maxLagNanos, true);
         long windowNanos = isInBackoff ? BACKOFF_WINDOW_FACTOR * maxLagNanos : maxLagNanos;
         Map.Entry<Long, Comparison> lagStart = comparisons.floorEntry(nowNanos - windowNanos);
         if (lagStart == null) {
             return false;
         }
         if (lagStart.getValue().follower().completedIndex() > leader.completedIndex()
-                || (!isInBackoff && isMachineSlow(comparisons))) {
+                || (!isInBackoff && isMachineSlow(history))) {
             return true;
         }
         Map.Entry<Long, Comparison> end = comparisons.lastEntry();

@@ -68,6 +68,18 @@ class SlowLeaderDetectorTest {
     }
 
     @Test
+    void ignoresReportFromBeforeAPause() {
+        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
+        long resumeNanos = TimeUnit.SECONDS.toNanos(5);
+
+        detector.recordFollower("b", HEALTHY_FOLLOWER.apply(0), SATURATED.apply(0), 0);
+        detector.recordFollower("b", HEALTHY_FOLLOWER.apply(5000), SATURATED.apply(5000), resumeNanos);
+
+        assertThat(detector.isFollowerMuchFaster("b", false, SATURATED.apply(5000), resumeNanos))
+                .isFalse();
+    }
+
+    @Test
     void waitsLongerForFollowerInBackoff() {
         assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, true)).hasValue(1100L);
     }
