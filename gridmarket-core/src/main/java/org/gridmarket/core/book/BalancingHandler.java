@@ -15,7 +15,7 @@ final class BalancingHandler implements FeederSlices.Listener {
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postSupply(slot, -amount);
         book.ledger.postSupplySpread(slot, amount);
-        book.emitPosting(slot, oldAccounts, 0, false);
+        book.emitPosting(slot, oldAccounts, 0);
         // The totals in the summary follow the next scan.
         book.curveTimer.request(ScanPriority.ROUTINE);
     }

@@ -164,9 +164,9 @@ final class Book {
         return workspace.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
     }
 
-    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh, boolean relief) {
+    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh) {
         if (oldAccounts != null) {
-            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
+            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh));
         }
     }
 

@@ -162,7 +162,7 @@ final class Trader {
         };
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh, false);
+        book.emitPosting(slot, oldAccounts, importWh);
 
         updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
     }
@@ -188,7 +188,7 @@ final class Trader {
         book.ledger.postSupply(slot, energyAmount);
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh, true);
+        book.emitPosting(slot, oldAccounts, importWh);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }

@@ -10,7 +10,6 @@ import java.util.List;
  * @param deviceAmount positive when the device pays
  * @param rentByDepth the rent of each market on the path, from the root (index 0) to the feeder
  * @param supplySpread a part of the feeder's rent
- * @param relief whether the change is one side of a relief trade, whose other side cancels its flow
  */
 public record Posting(
         String feederId,
@@ -19,5 +18,4 @@ public record Posting(
         long deviceAmount,
         long supplyAmount,
         List<Long> rentByDepth,
-        long supplySpread,
-        boolean relief) {}
+        long supplySpread) {}
