@@ -40,7 +40,9 @@ device with 70 retained events costs about 90 ms to bill, and up to twice that t
 
 **Wrong guess:** that only queries pay it. In a fault check, leaders answered about 4,000 commands every 22 s after an outage, which fits
 retried batches whose repeats each decoded a block. The last closed segment now stays raw, and chains share a 32 MiB cache of blocks.
-Decoding only as far as the record had taken 0.8 to 1.1 ms, but leaves nothing to cache.
+Decoding only as far as the record had taken 0.8 to 1.1 ms, but leaves nothing to cache. For 4,096 records scattered over
+16 MB, the cache cut a read from 630 to 860 µs to 70 to 130 µs. A stream also answers every 20 ms while it reads repeats, or its client would
+take the silence for a failure and resend them.
 
 Expiry, a week later, costs 2.1 to 2.8 µs for each event, and leaves 7.5 bytes (fleet: 5.7) of [statements](statements.md).
 
