@@ -51,6 +51,6 @@ These single runs show no gain from the later steps. They address two defects: i
 seed 1110 the library's transfer timed out twice.
 
 **The target of about 1 s is missed here.** Detection took 2.3 to 2.7 s in every run, because the detector is starved too. Followers that decide
-would not have that delay, and are the next thing to try.
+would not have that delay, and [came next](failure-detection.md).
 
 The six herds of seeds 1105, 1106 and 1114, all beyond capacity, caused no transfer.
