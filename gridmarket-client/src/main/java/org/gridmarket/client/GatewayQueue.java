@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gridmarket.core.order.Command;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayQueue {
 
     private static final int MIN_WINDOW = 128;
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int DECISIONS_PER_WINDOW_INCREMENT = 8;
 
     private final Deque<PendingCommand> unsent = new ArrayDeque<>();
@@ -39,6 +41,13 @@ final class GatewayQueue {
     /** Halves at an overload, so that the retries of a long queue do not add to it. */
     private double window = WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT;
 
+    /** Commands in flight for a second or two leave the window, so a shard without a leader cannot fill it. */
+    private int stalledCount;
+
+    private long stalledEndNumber;
+    private long sampledNumber;
+    private long sampleNanos = System.nanoTime();
+
     void add(PendingCommand command) {
         unsent.add(command);
     }
@@ -48,7 +57,9 @@ final class GatewayQueue {
     }
 
     boolean canSend() {
-        return !unsent.isEmpty() && inFlightByNumber.size() < (int) window;
+        return !unsent.isEmpty()
+                && inFlightByNumber.size()
+                        < Math.min(WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT, stalledCount + (int) window);
     }
 
     boolean isNextBatchComplete() {
@@ -75,17 +86,25 @@ final class GatewayQueue {
             window = Math.min(WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT, window + 1.0 / DECISIONS_PER_WINDOW_INCREMENT);
         }
         lastAnsweredNumber = number;
-        return inFlightByNumber.remove(number);
+        PendingCommand command = inFlightByNumber.remove(number);
+        if (command != null && number < stalledEndNumber) {
+            stalledCount--;
+        }
+        return command;
+    }
+
+    /** Reacts to an overload in the last answer. */
+    void halveWindow() {
+        if (lastAnsweredNumber >= windowStartNumber) {
+            windowStartNumber = nextNumber;
+            window = Math.max(MIN_WINDOW, Math.min(window, inFlightByNumber.size()) / 2);
+        }
     }
 
     /** Keeps {@code command} for another attempt, no earlier than {@code earliestNanos} if it is the first to wait. */
     void block(PendingCommand command, long earliestNanos) {
         if (blockedByDeviceId.isEmpty()) {
             retryNanos = earliestNanos;
-        }
-        if (lastAnsweredNumber >= windowStartNumber) {
-            windowStartNumber = nextNumber;
-            window = Math.max(MIN_WINDOW, Math.min(window, inFlightByNumber.size()) / 2);
         }
         blockedByDeviceId
                 .computeIfAbsent(command.command().deviceId(), id -> new ArrayList<>())
@@ -138,6 +157,9 @@ final class GatewayQueue {
         blockedByDeviceId.clear();
         nextNumber = 0;
         windowStartNumber = 0;
+        sampledNumber = 0;
+        stalledEndNumber = 0;
+        stalledCount = 0;
         prepend(commands, System.nanoTime());
     }
 
@@ -155,7 +177,21 @@ final class GatewayQueue {
         inFlightByNumber.values().removeIf(filter);
         blockedByDeviceId.values().removeIf(commands -> commands.removeIf(filter) && commands.isEmpty());
         unsent.removeIf(filter);
+        countStalledCommands(nowNanos);
         return expired;
+    }
+
+    private void countStalledCommands(long nowNanos) {
+        if (nowNanos - sampleNanos >= STALL_NANOS) {
+            stalledEndNumber = sampledNumber;
+            sampledNumber = nextNumber;
+            sampleNanos = nowNanos;
+        }
+        stalledCount = (int) inFlightByNumber
+                .keySet()
+                .longStream()
+                .takeWhile(number -> number < stalledEndNumber)
+                .count();
     }
 
     private void prepend(List<PendingCommand> commands, long nowNanos) {

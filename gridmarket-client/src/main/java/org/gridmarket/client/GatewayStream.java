@@ -53,6 +53,10 @@ final class GatewayStream implements CommandPath {
     private final CommandBatchWriter writer = new CommandBatchWriter();
     private final SendPacer pacer;
     private @Nullable Call call;
+
+    /** Replaces {@link #call} once it reports no silent shard. Until then the other shards' commands keep flowing. */
+    private @Nullable Call candidate;
+
     private @Nullable EventSubscription subscription;
     private long silenceDeadlineNanos;
     private long nextExpiryNanos = System.nanoTime();
@@ -151,6 +155,9 @@ final class GatewayStream implements CommandPath {
             connections.abandonConnection(call.address);
             abandonGateway();
         }
+        if (candidate != null && nowNanos - candidate.startNanos > MAX_CONNECT_NANOS) {
+            cancelCandidate();
+        }
         if (call == null) {
             connect();
         }
@@ -161,25 +168,40 @@ final class GatewayStream implements CommandPath {
         if (delivering || closed || hasFailed()) {
             return;
         }
+        useCall(callNextGateway());
+    }
+
+    private Call callNextGateway() {
         if (untriedAddresses.isEmpty()) {
             List<String> addresses = new ArrayList<>(routing.getTable().listGatewayAddresses());
             Collections.shuffle(addresses);
             untriedAddresses.addAll(addresses);
         }
+        return new Call(untriedAddresses.remove());
+    }
+
+    private void useCall(Call newCall) {
         silenceDeadlineNanos = System.nanoTime() + (MAX_CONNECT_NANOS << failureCount);
-        call = new Call(untriedAddresses.getFirst());
+        call = newCall;
         if (subscription != null) {
             call.sendCursor(subscription);
         }
     }
 
     private void abandonGateway() {
-        untriedAddresses.poll();
         failureCount++;
         disconnect();
     }
 
+    private void cancelCandidate() {
+        if (candidate != null) {
+            candidate.grpcCall.cancel("the client does not need the gateway", null);
+            candidate = null;
+        }
+    }
+
     private void disconnect() {
+        cancelCandidate();
         if (call != null) {
             call.grpcCall.cancel("the client left the gateway", null);
             call = null;
@@ -219,6 +241,11 @@ final class GatewayStream implements CommandPath {
         List<Answer> answers = new ArrayList<>();
         EventSubscription receiver;
         synchronized (this) {
+            if (source == candidate && !delivering && response.getShardSilenceMillis() <= MAX_SHARD_SILENCE_MILLIS) {
+                candidate = null;
+                disconnect();
+                useCall(source);
+            }
             if (source != call) {
                 return;
             }
@@ -272,6 +299,9 @@ final class GatewayStream implements CommandPath {
                 ? connections.getOptions().retriesOverload
                 : exception.getKind() == ClientException.Kind.UNAVAILABLE;
         if (retries) {
+            if (isOverload) {
+                queue.halveWindow();
+            }
             queue.block(
                     command,
                     System.nanoTime() + (isOverload ? SendPacer.drawPauseNanos(exception.getRetryAfterMillis()) : 0));
@@ -284,20 +314,25 @@ final class GatewayStream implements CommandPath {
         delivering = false;
         silenceDeadlineNanos = nowNanos + (MAX_SILENCE_NANOS << failureCount);
         pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
-        if (source == call && response.getShardSilenceMillis() > MAX_SHARD_SILENCE_MILLIS << failureCount) {
-            abandonGateway();
-            return;
-        }
-        source.hasResponded = true;
-        if (nowNanos - source.startNanos > STABLE_CALL_NANOS) {
-            failureCount = 0;
+        int silenceMillis = response.getShardSilenceMillis();
+        if (silenceMillis <= MAX_SHARD_SILENCE_MILLIS) {
+            cancelCandidate();
+            source.hasResponded = true;
+            if (nowNanos - source.startNanos > STABLE_CALL_NANOS) {
+                failureCount = 0;
+            }
+        } else if (source == call && candidate == null && silenceMillis > MAX_SHARD_SILENCE_MILLIS << failureCount) {
+            failureCount++;
+            candidate = hasFailed() ? null : callNextGateway();
         }
         flush();
     }
 
     /** A failure that no other gateway would avoid ends the stream, and the direct path then reports it to the callers. */
     private synchronized void handleClose(Call source, Status status) {
-        if (source == call) {
+        if (source == candidate) {
+            candidate = null;
+        } else if (source == call) {
             abandonGateway();
             if (!ClientException.isUnavailable(status) && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
                 failureCount = MAX_CONSECUTIVE_FAILURES;

@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
@@ -44,6 +45,20 @@ class GatewayQueueTest {
         queue.unblock(startNanos);
 
         assertThat(describe(queue.takeBatch())).containsExactly("a1", "a2");
+    }
+
+    @Test
+    void stalledCommandsLeaveTheWindow() {
+        queue.halveWindow();
+        long nowNanos = System.nanoTime();
+        submittedCount = TimeUnit.HOURS.toNanos(1);
+        LongStream.rangeClosed(1, 200).forEach(sequence -> submit("a", sequence));
+        assertThat(queue.takeBatch()).hasSize(128);
+
+        queue.expire(nowNanos + TimeUnit.SECONDS.toNanos(1));
+        assertThat(queue.canSend()).isFalse();
+        queue.expire(nowNanos + TimeUnit.SECONDS.toNanos(2));
+        assertThat(queue.takeBatch()).hasSize(72);
     }
 
     @Test
