@@ -85,7 +85,7 @@ BUGS = {
     ),
     "events-expire-early": PlantedBug(
         "replication.storage.RetentionPolicy",
-        r"retention\.toMillis\(\)",
+        r"age\.toMillis\(\)",
         r"\g<0> / 10",
         "--nodes 3 --kinds kill_leader --rate 6000 --retention-seconds 60",
         ("RETENTION",),
