@@ -27,6 +27,7 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.faultcheck.history.Availability;
+import org.gridmarket.faultcheck.history.Backlog;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.HistoryChecker;
 import org.gridmarket.faultcheck.history.LogCheck;
@@ -91,11 +92,14 @@ public final class FaultCheck {
                     cluster.startCluster(options, scenario, getRetention(), outputDirectory.resolve("injection"));
             try (GridClient client = createClient(clusterFile)) {
                 new ClusterMonitor(client, () -> {}).awaitHealthy();
-                BiFunction<Recorder, List<String>, FaultSchedule> schedules =
-                        (recorder, feederIds) -> new FaultSchedule(
-                                cluster,
-                                new ClusterObserver(client, recorder, findings, feederIds),
-                                workloadOptions.seed());
+                BiFunction<Recorder, List<String>, FaultSchedule> schedules = (recorder, feederIds) -> {
+                    Backlog backlog = new Backlog();
+                    recorder.addListener(backlog);
+                    return new FaultSchedule(
+                            cluster,
+                            new ClusterObserver(client, recorder, backlog, findings, feederIds),
+                            workloadOptions.seed());
+                };
                 recordRun(
                         clusterFile,
                         client,

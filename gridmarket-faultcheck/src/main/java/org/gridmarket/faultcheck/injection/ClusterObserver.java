@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.faultcheck.history.Availability;
+import org.gridmarket.faultcheck.history.Backlog;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.Recorder;
 import org.gridmarket.protocol.control.ClusterStatus;
@@ -25,7 +27,8 @@ import org.gridmarket.server.launcher.ClusterMonitor;
  *
  * @param tradingFeederIds the feeders that receive commands throughout
  */
-public record ClusterObserver(GridClient client, Recorder recorder, Findings findings, List<String> tradingFeederIds) {
+public record ClusterObserver(
+        GridClient client, Recorder recorder, Backlog backlog, Findings findings, List<String> tradingFeederIds) {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     private static final Duration WARM_UP_SAMPLE = Duration.ofSeconds(1);
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -40,16 +43,21 @@ public record ClusterObserver(GridClient client, Recorder recorder, Findings fin
                         .toList());
     }
 
-    /** Waits until each feeder on {@code nodeIds} has decided a command that was sent after this call. */
+    /** Waits until each feeder on {@code nodeIds} has decided a command that was sent after this call, and all earlier ones. */
     void awaitDecisions(Collection<String> nodeIds) throws InterruptedException {
         Availability availability = new Availability();
         recorder.addListener(availability);
         List<String> feederIds = listFeederIds(nodeIds);
+        long startNanos = System.nanoTime();
         awaitNoProblems(
-                () -> availability.listSilentFeeders(feederIds),
-                silentIds -> silentIds.stream()
-                        .map(id -> "feeder " + id + " decides nothing")
-                        .toList());
+                () -> Stream.concat(
+                                availability.listSilentFeeders(feederIds).stream()
+                                        .map(id -> "feeder " + id + " decides nothing"),
+                                backlog.listWaitingFeeders(startNanos).stream()
+                                        .filter(feederIds::contains)
+                                        .map(id -> "feeder " + id + " has an unanswered command"))
+                        .toList(),
+                Function.identity());
         recorder.removeListener(availability);
     }
 
