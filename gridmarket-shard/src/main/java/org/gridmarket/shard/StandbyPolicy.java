@@ -38,7 +38,7 @@ final class StandbyPolicy {
 
     /** At 0 a standby executes only when its group needs it, and at 100 always; journal/standby-replica.md compares them. */
     static long readMaxCpuPercent() {
-        return readProperty("maxCpuPercent", 100, 0, 100);
+        return readProperty("maxCpuPercent", 60, 0, 100);
     }
 
     void recordApply(boolean isStandby, long cpuNanos) {
