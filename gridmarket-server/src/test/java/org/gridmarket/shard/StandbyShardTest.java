@@ -35,7 +35,9 @@ class StandbyShardTest {
         ShardRecoveryTest.moveLeader(cluster, "a");
         awaitCondition().until(() -> getReplica("c").getLog().getStatus().hasDeferredEntries());
         client.submit(createCommands("far-0", 1, 1));
-        cluster.awaitHistory("b", FAR_SHARD);
+        // A standby receives its entries up to one heartbeat later.
+        long commandIndex = getReplica("a").getLog().requestReadBarrier().join();
+        awaitCondition().until(() -> getReplica("c").getLog().getStatus().lastLogIndex() >= commandIndex);
         assertThat(getReplica("c").getLoad().commandCount()).isZero();
     }
 
@@ -59,7 +61,10 @@ class StandbyShardTest {
     void appliesEverythingInAPause() {
         ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(true));
 
-        awaitCondition().until(() -> !getReplica("c").getLog().getStatus().hasDeferredEntries());
+        awaitCondition()
+                .until(
+                        getReplica("c").getLog()::getStatus,
+                        status -> !status.hasDeferredEntries() && status.appliedIndex() == status.lastLogIndex());
 
         assertThat(getReplica("c").getLoad().commandCount()).isEqualTo(1);
     }
