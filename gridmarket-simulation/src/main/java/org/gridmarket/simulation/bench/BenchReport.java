@@ -101,6 +101,7 @@ public final class BenchReport {
                 .put("maxExecutedQuoteAgeMillis", getTotal(Total.MAX_EXECUTED_QUOTE_AGE_MILLIS))
                 .put("maxEventLagMillis", getTotal(Total.MAX_EVENT_LAG_MILLIS))
                 .put("followerLagEntries", measured.followerLagEntries)
+                .put("standbyLagEntries", measured.standbyLagEntries)
                 .put("violations", countViolations());
         ArrayNode examples = json.putArray("violationExamples");
         measurements.violationExamples().forEach(examples::add);
@@ -130,7 +131,8 @@ public final class BenchReport {
                             .put(
                                     "worstWindowP99Millis",
                                     findWorst(listWindows(fromSecond, toSecond)).computeLatencyMillis(99))
-                            .put("followerLagEntries", step.followerLagEntries),
+                            .put("followerLagEntries", step.followerLagEntries)
+                            .put("standbyLagEntries", step.standbyLagEntries),
                     step);
         }
     }

@@ -3,12 +3,14 @@ package org.gridmarket.simulation.bench;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplicaReport;
 
 /** The entries that replicas have yet to apply. Leaders have priority, so an overload shows here before it shows in the latency. */
 final class FollowerLag {
@@ -18,11 +20,12 @@ final class FollowerLag {
 
     private FollowerLag() {}
 
-    /** Returns the largest lag of any reachable replica. A standby's counts from the snapshot that it has copied. */
-    static CompletableFuture<Long> requestMaxEntryCount(GridClient client) {
+    /** Returns the largest lag of a reachable replica that {@code filter} accepts. It counts from a copied snapshot. */
+    static CompletableFuture<Long> requestMaxEntryCount(GridClient client, Predicate<ReplicaReport> filter) {
         return requestStatus(client)
                 .thenApply(status -> status.getNodesList().stream()
                         .flatMap(node -> node.getReplicasList().stream())
+                        .filter(filter)
                         .mapToLong(replica -> replica.getLastLogIndex()
                                 - Math.max(replica.getAppliedIndex(), replica.getSnapshotIndex()))
                         .max()
@@ -31,7 +34,7 @@ final class FollowerLag {
 
     /** Waits until no replica lags. After the timeout the run starts anyway, and reports what lag remains. */
     static void awaitCatchUp(GridClient client) throws InterruptedException {
-        waitUntil(() -> Futures.await(requestMaxEntryCount(client)) <= CAUGHT_UP_ENTRY_COUNT);
+        waitUntil(() -> Futures.await(requestMaxEntryCount(client, replica -> true)) <= CAUGHT_UP_ENTRY_COUNT);
     }
 
     /** Waits until all reachable nodes have the same control state, and so know the tokens that have been created. */

@@ -15,6 +15,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.CpuTimes;
 import org.gridmarket.protocol.control.GetCpuTimesRequest;
 import org.gridmarket.protocol.control.RebalancingGrpc;
+import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.simulation.fleet.Partition;
 
 /** Samples refusals and CPU use in each second of the load, and the followers' lag after each step. */
@@ -36,6 +37,7 @@ final class LoadObserver {
     private final List<CompletableFuture<Map<String, CpuTimes>>> nodeReadings = new ArrayList<>();
 
     private final Map<Integer, CompletableFuture<Long>> followerLagsBySecond = new HashMap<>();
+    private final Map<Integer, CompletableFuture<Long>> standbyLagsBySecond = new HashMap<>();
     private Period.CpuUsage generatorReading = new Period.CpuUsage(0, 0);
     private long refusalCount;
 
@@ -64,12 +66,18 @@ final class LoadObserver {
             int endSecond = profile.computeStepStartSecond(stepIndex + 1);
             sampleSeconds(startNanos, profile.computeStepStartSecond(stepIndex), endSecond);
             if (partition.number() == 1) {
-                followerLagsBySecond.put(endSecond - 1, FollowerLag.requestMaxEntryCount(operator));
+                followerLagsBySecond.put(
+                        endSecond - 1,
+                        FollowerLag.requestMaxEntryCount(operator, replica -> !replica.getHasDeferredEntries()));
+                standbyLagsBySecond.put(
+                        endSecond - 1,
+                        FollowerLag.requestMaxEntryCount(operator, ReplicaReport::getHasDeferredEntries));
             }
         }
         clients.forEach(client -> client.quoteMonitor.addTotals(totals));
         resources.addUsage(totals);
         followerLagsBySecond.forEach((second, lag) -> seconds.get(second).followerLagEntries = Futures.await(lag));
+        standbyLagsBySecond.forEach((second, lag) -> seconds.get(second).standbyLagEntries = Futures.await(lag));
         nodeIds.forEach(this::addNodeUsage);
         return new Measurements(seconds, totals, List.of());
     }

@@ -33,9 +33,13 @@ final class Period {
     @JsonProperty
     long decisionsReceived;
 
-    /** The largest lag of any replica at the period's end. It is read only at the end of a step. */
+    /** The largest lag of an executing replica at the period's end. It is read only at the end of a step. */
     @JsonProperty
     long followerLagEntries;
+
+    /** The same for a standby that defers entries. */
+    @JsonProperty
+    long standbyLagEntries;
 
     /** The commands that the load generator sent late, although their client had capacity. */
     @JsonProperty
@@ -82,6 +86,7 @@ final class Period {
             period.nodeCpu.forEach((id, usage) -> sum.nodeCpu.merge(id, usage, CpuUsage::plus));
             period.generatorCpu.forEach((id, usage) -> sum.generatorCpu.merge(id, usage, CpuUsage::plus));
             sum.followerLagEntries = Math.max(sum.followerLagEntries, period.followerLagEntries);
+            sum.standbyLagEntries = Math.max(sum.standbyLagEntries, period.standbyLagEntries);
         }
         return sum;
     }
