@@ -15,6 +15,7 @@ import org.gridmarket.core.state.Codec;
  * @param importsWh the load plus the transferred load of the child's signal, so no round changes it. At a feeder it is the net import
  * @param demandsWh the import that limit prices stopped at an edge of a slice, or export if negative
  * @param requestCounts the number of feeders that request a round
+ * @param republishedCounts the number of markets that require the slot in {@link BalancingRound#republishedSlots}
  */
 public record SliceReport(
         long weight,
@@ -25,9 +26,10 @@ public record SliceReport(
         SlotValues preparedWh,
         SlotValues importsWh,
         SlotValues demandsWh,
-        SlotValues requestCounts) {
-    public static final SliceReport NONE =
-            new SliceReport(0, 0, 0, 0, 0, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
+        SlotValues requestCounts,
+        SlotValues republishedCounts) {
+    public static final SliceReport NONE = new SliceReport(
+            0, 0, 0, 0, 0, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
 
     SliceReport transfer(Codec codec) {
         SliceReport result = new SliceReport(
@@ -39,7 +41,8 @@ public record SliceReport(
                 preparedWh.transfer(codec),
                 importsWh.transfer(codec),
                 demandsWh.transfer(codec),
-                requestCounts.transfer(codec));
+                requestCounts.transfer(codec),
+                republishedCounts.transfer(codec));
         return codec.isReading() ? result : this;
     }
 }

@@ -94,8 +94,8 @@ public final class SupplyCurves {
         return (long) energyWh * share / WHOLE_SHARE;
     }
 
-    /** Returns whether the slot has the same tranche edges in {@code other}, whatever their prices. */
-    public boolean hasSameEdges(SupplyCurves other, long epochSlot) {
+    /** Returns whether the slot has the same tranche edges and prices in {@code other}, or no edge in either. */
+    public boolean hasSameSteps(SupplyCurves other, long epochSlot) {
         int edgeCount = countTranches(epochSlot) - 1;
         if (edgeCount != other.countTranches(epochSlot) - 1) {
             return false;
@@ -106,7 +106,9 @@ public final class SupplyCurves {
         int first = getFirstTranche(epochSlot);
         int otherFirst = other.getFirstTranche(epochSlot);
         return Arrays.equals(
-                upperEdgesWh, first, first + edgeCount, other.upperEdgesWh, otherFirst, otherFirst + edgeCount);
+                        upperEdgesWh, first, first + edgeCount, other.upperEdgesWh, otherFirst, otherFirst + edgeCount)
+                && Arrays.equals(
+                        prices, first, first + edgeCount + 1, other.prices, otherFirst, otherFirst + edgeCount + 1);
     }
 
     public boolean isEqualTo(SupplyCurves other) {

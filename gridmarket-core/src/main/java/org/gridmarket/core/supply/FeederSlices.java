@@ -53,7 +53,7 @@ public final class FeederSlices {
     /** The slots that have changed since their last request. Only they request again, so rounds end when trading does. */
     private final BitSet changedSlots = new BitSet();
 
-    /** The slots whose edges have moved since their last round. No device paid for the gain of their next transfer. */
+    /** The slots that this feeder requires in {@link BalancingRound#republishedSlots}. */
     private final BitSet republishedSlots = new BitSet();
 
     /** The slots whose demand the open round is to meet. */
@@ -125,8 +125,8 @@ public final class FeederSlices {
         }
         BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
         for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
-            if (!curves.hasSameEdges(oldCurves, firstEpochSlot + slot)) {
-                recordNewEdges(slot, oldCurves);
+            if (!curves.hasSameSteps(oldCurves, firstEpochSlot + slot)) {
+                recordNewCurve(slot, oldCurves, oldSignal);
             }
         }
         BitSet grantedSlots = new BitSet();
@@ -148,12 +148,17 @@ public final class FeederSlices {
         }
     }
 
-    private void recordNewEdges(int slot, SupplyCurves oldCurves) {
+    private void recordNewCurve(int slot, SupplyCurves oldCurves, SliceSignal oldSignal) {
         changedSlots.set(slot);
-        // A slot from format version 1 has trades but no earlier curve.
-        if (!boundary.isRoot()
-                && hasEdges(slot)
-                && (oldCurves.countTranches(horizon.toEpochSlot(slot)) > 0 || getNetWh(slot) != 0)) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        boolean hasLoad = getNetWh(slot) != 0
+                || oldSignal.transferredWh().get(epochSlot) != 0
+                || link.getSliceReport().preparedWh().get(epochSlot) != 0;
+        // Siblings may have replied to the open round before the curve changed, and so without marking the slot.
+        boolean mayReceiveLoad = oldCurves.countTranches(epochSlot) > 0
+                && signal.round().isPreparing(epochSlot)
+                && signal.round().getLevelWh(epochSlot) != 0;
+        if (!boundary.isRoot() && hasEdges(slot) && (hasLoad || mayReceiveLoad)) {
             republishedSlots.set(slot);
             requestedSlots.set(slot);
             reportDue = true;
@@ -192,7 +197,8 @@ public final class FeederSlices {
             gain += curves.computeCost(epochSlot, before.share(), 0, loadWh)
                     - curves.computeCost(epochSlot, after.share(), 0, loadWh);
         }
-        if (gain != 0 && !republishedSlots.get(slot)) {
+        boolean republished = republishedSlots.get(slot) || signal.round().isRepublished(epochSlot);
+        if (gain != 0 && !republished) {
             listener.onSupplyCostReduced(slot, gain);
         }
         if (transferWh != 0 || after.share() != before.share() || after.levelWh() != before.levelWh()) {
@@ -201,11 +207,11 @@ public final class FeederSlices {
         if (!oldSignal.round().isPreparing(epochSlot) || signal.round().equals(oldSignal.round())) {
             return false;
         }
-        republishedSlots.clear(slot);
         boolean granted = awaitedSlots.get(slot) && (transferWh != 0 || listener.isFillWaiting(slot));
         // Another round would take granted depth back before an order can use it.
         changedSlots.set(slot, !granted && changedSlots.get(slot));
-        if (awaitedSlots.get(slot) && !granted) {
+        // Only a further round can confirm that a transfer has balanced a republished slot.
+        if (!granted && (awaitedSlots.get(slot) || (republished && transferWh != 0))) {
             requestedSlots.set(slot);
             reportDue = true;
         }
@@ -223,8 +229,11 @@ public final class FeederSlices {
         for (int slot = 0; slot < preparedWh.length; slot++) {
             if (round.isPreparing(firstEpochSlot + slot)) {
                 if (hasEdges(slot)) {
-                    preparedWh[slot] = SupplySlice.of(curves, firstEpochSlot + slot, signal, 0)
-                            .computeBalancingTransferWh(getNetWh(slot), remainingDemandsWh[slot]);
+                    SupplySlice slice = SupplySlice.of(curves, firstEpochSlot + slot, signal, 0);
+                    preparedWh[slot] = slice.computeBalancingTransferWh(getNetWh(slot), remainingDemandsWh[slot]);
+                    if (round.isRepublished(firstEpochSlot + slot)) {
+                        republishedSlots.set(slot, !slice.isInLevelTranche(getNetWh(slot)));
+                    }
                 }
                 awaitedSlots.set(slot, remainingDemandsWh[slot] != 0);
                 remainingDemandsWh[slot] = 0;
@@ -312,7 +321,12 @@ public final class FeederSlices {
                 preparedWh,
                 collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getNetWh(slot) : 0),
                 demandsWh,
-                requestedSlots.isEmpty() ? SlotValues.ZEROS : collectValues(slot -> requestedSlots.get(slot) ? 1 : 0)));
+                collectFlags(requestedSlots),
+                collectFlags(republishedSlots)));
+    }
+
+    private SlotValues collectFlags(BitSet slots) {
+        return slots.isEmpty() ? SlotValues.ZEROS : collectValues(slot -> slots.get(slot) ? 1 : 0);
     }
 
     private SlotValues collectValues(IntToLongFunction valueOfSlot) {

@@ -193,7 +193,19 @@ public final class SliceBalancer {
                 open ? sumReachable(SliceReport::preparedWh) : SlotValues.ZEROS,
                 sumImports(),
                 sumReachable(SliceReport::demandsWh),
-                sumReachable(SliceReport::requestCounts));
+                sumReachable(SliceReport::requestCounts),
+                sumRepublishedCounts());
+    }
+
+    /** A child that is cut off cannot confirm that its loads are balanced, so it counts in every republished slot. */
+    private SlotValues sumRepublishedCounts() {
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[] counts = new long[horizon.getSlotCount()];
+        sumReachable(SliceReport::republishedCounts).addTo(counts, firstEpochSlot);
+        if (reachableChildren.cardinality() < children.length) {
+            signal.round().republishedSlots().addTo(counts, firstEpochSlot);
+        }
+        return SlotValues.copyOf(firstEpochSlot, counts);
     }
 
     /** A child that is cut off leaves the load that it has transferred with its siblings. */
@@ -241,7 +253,7 @@ public final class SliceBalancer {
         // Only requests stay in the reports, so only they can wait for the budget.
         reportDue = requested && !exempt && !budget.allowsRound();
         if (!requested || reportDue) {
-            return signal.round().close();
+            return signal.round().close(findRepublishedSlots(report));
         }
         budget.consumeRound(report.reachableCount());
         // The clock keeps a root that has lost entries from using an id again.
@@ -249,7 +261,22 @@ public final class SliceBalancer {
                 Math.max(signal.round().id() + 1, horizon.getClock().getRealMillis()),
                 true,
                 SlotValues.copyOf(firstEpochSlot, includedSlots),
-                SlotValues.copyOf(firstEpochSlot, levelsWh));
+                SlotValues.copyOf(firstEpochSlot, levelsWh),
+                findRepublishedSlots(report));
+    }
+
+    /** Any report can mark a slot as republished. Only the replies to a round for that slot can clear the mark. */
+    private SlotValues findRepublishedSlots(SliceReport report) {
+        BalancingRound round = signal.round();
+        long[] flags = new long[horizon.getSlotCount()];
+        for (int slot = 0; slot < flags.length; slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (report.republishedCounts().get(epochSlot) > 0
+                    || (round.isRepublished(epochSlot) && !round.isPreparing(epochSlot))) {
+                flags[slot] = 1;
+            }
+        }
+        return SlotValues.copyOf(horizon.toEpochSlot(0), flags);
     }
 
     /** Only the replies to a round have every feeder's current load, which may lie outside the tranche of the level. */

@@ -78,6 +78,12 @@ record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transfer
         return transferredWh + targetWh + (importing ? distanceWh : -distanceWh);
     }
 
+    boolean isInLevelTranche(long netWh) {
+        int tranche = findLevelTranche();
+        long loadWh = netWh - transferredWh;
+        return loadWh >= getLoadEdgeWh(tranche, false) && loadWh <= getLoadEdgeWh(tranche, true);
+    }
+
     boolean isBalanced(long netWh) {
         return netWh >= computeRequestThresholdWh(false) && netWh <= computeRequestThresholdWh(true);
     }

@@ -61,14 +61,45 @@ class SupplyCostPropertiesTest {
             grid.getNetwork().clearFaults();
             runUntilTradingEnds();
 
-            long paidToSupply = grid.listSettlement().stream()
-                    .mapToLong(row -> row.money().paidToSupply().longValueExact())
-                    .sum();
-            assertThat(paidToSupply - computeMeritOrderCost())
+            assertThat(sumPaidToSupply() - computeMeritOrderCost())
                     .as("epoch %d", epoch)
                     .isBetween(0L, rounding);
         }
         grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void publicationsWithoutTradesDoNotChangeTheSupplierPayment(long seed) {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        buildGrid();
+        for (int feeder = random.nextInt(FEEDER_COUNT); feeder < FEEDER_COUNT; feeder++) {
+            grid.place("feeder-" + feeder + "-0", TestOrder.of(Side.BUY, random.nextInt(1, 3000)));
+        }
+        runUntilTradingEnds();
+        long expectedPayment = sumPaidToSupply();
+
+        for (int step = 0; step < 80; step++) {
+            if (random.nextInt(8) == 0) {
+                grid.publishSupply(
+                        "gsp",
+                        toSlotMillis(1),
+                        toSlotMillis(2),
+                        new Tranche(1000, random.nextLong(BASE_WATTS, BASE_WATTS + 12_000)),
+                        new Tranche(random.nextInt(2000, 30_000), 50_000_000));
+            }
+            runFaultOrTick(random.nextInt(24));
+        }
+        grid.getNetwork().clearFaults();
+        runUntilTradingEnds();
+
+        assertThat(sumPaidToSupply()).isEqualTo(expectedPayment);
+    }
+
+    private long sumPaidToSupply() {
+        return grid.listSettlement().stream()
+                .mapToLong(row -> row.money().paidToSupply().longValueExact())
+                .sum();
     }
 
     /** A limit order gets at most its feeder's slice of a tranche in each round. */
@@ -105,15 +136,22 @@ class SupplyCostPropertiesTest {
     }
 
     private void runStep() {
-        switch (random.nextInt(16)) {
+        int stepKind = random.nextInt(16);
+        switch (stepKind) {
+            case 3, 4 -> placeHerd();
+            case 5, 6 -> cancelOrder();
+            default -> runFaultOrTick(stepKind);
+        }
+    }
+
+    private void runFaultOrTick(int stepKind) {
+        switch (stepKind) {
             case 0 -> grid.getNetwork().isolateMarket(chooseElement(grid.listMarketIds()));
             case 1 ->
                 grid.getNetwork()
                         .setPolicy(message ->
                                 random.ints(random.nextInt(3), 0, 700).boxed().toList());
             case 2 -> chooseElement(grid.getShards()).restart();
-            case 3, 4 -> placeHerd();
-            case 5, 6 -> cancelOrder();
             default -> grid.runTicks(1);
         }
     }

@@ -163,6 +163,69 @@ class SupplyDepthTest {
         assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(LOW_PRICE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void publicationDuringARoundDoesNotRepriceEarlierTrades(int tickCount) {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(1500));
+        grid.runTicks(tickCount);
+        grid.place("b", buy(400));
+        publishSupply(grid, "gsp", 3600);
+
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(1900L * LOW_PRICE, 0, 1900L * LOW_PRICE, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "right", "substation"})
+    void publicationDuringAPartitionDoesNotRepriceEarlierTrades(String isolatedMarketId) {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(900));
+        grid.getNetwork().isolateMarket(isolatedMarketId);
+        publishSupply(grid, "gsp", 1000);
+        grid.runPriceRounds();
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(900L * LOW_PRICE, 0, 900L * LOW_PRICE, 0));
+    }
+
+    @Test
+    void newPricesAtTheSameEdgesDoNotRepriceAnEarlierOverpayment() {
+        TestGrid grid = buildTree(4);
+        buyWhileCutOff(grid, 3000);
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(2 * HIGH_PRICE, 400_000));
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        long amount = 2000L * LOW_PRICE + 1000L * HIGH_PRICE;
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(amount, 0, amount, 0));
+    }
+
+    @Test
+    void overpaymentBecomesSupplySpreadAgainOnceARepublishedSlotIsBalanced() {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(900));
+        publishSupply(grid, "gsp", 3000);
+        buyWhileCutOff(grid, 500);
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        long cost = 1400L * LOW_PRICE;
+        long spread = 200L * (HIGH_PRICE - LOW_PRICE);
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(cost + spread, 0, cost, spread, 0, spread));
+    }
+
+    private static void buyWhileCutOff(TestGrid grid, int energyWh) {
+        grid.getNetwork().isolateMarket("left");
+        grid.runPriceRounds();
+        assertThat(grid.place("b", buy(energyWh)).filledWh()).isEqualTo(energyWh);
+    }
+
     @Test
     void cutOffFeederKeepsItsSliceAndNoSiblingGetsIt() {
         TestGrid grid = buildTree(4);
