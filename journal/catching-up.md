@@ -50,3 +50,19 @@ leader's next index. The library rejects an append from before the snapshot, so 
 had all fitted in one request. `RaftMessages.dropEntriesInSnapshot` now removes the covered entries, and the test has more than one request.
 
 The guess that low-priority snapshot threads had to be raised was not needed, and was not tried.
+
+## The preferred leader first
+
+With a million devices on a busy machine, a node led again after 38 and 32 s. Of the 32, the JVM and its heap took 7, the servers 3, the snapshots about 5, and the
+entries that had arrived meanwhile 17. All three replicas applied those at nice 15, beside compilers at nice 6.
+
+The replica that the node should lead now has normal priority, while no replica of the node is elected. One node was restarted six times, alternately with each build, after 2 s down.
+The run had 400,000 devices, 6,000 commands/s and seed 7342, at a load average of 60 to 100. The measured build lacked the condition on elected replicas, which held throughout the catch-up.
+
+| Build | From the start until it leads, s | Longest wait around the transfer, s |
+|---|---|---|
+| Before | 28.9, 30.2, 24.7 | 0.44, 0.34, 0.43 |
+| After | 16.7, 16.2, 19.0 | 0.63, 0.47, 0.55 |
+
+The survivor sheds its second shard 11 s sooner, and the price is a colder leader. When the node's other two replicas caught up was not measured.
+**The target of 12 s is missed.** [The JVM's start](node-start.md) and the snapshots alone took 15 s with a million devices.

@@ -198,6 +198,14 @@ public final class ShardReplica {
         return nodeIds.size() == 3 ? nodeIds.get(2) : null;
     }
 
+    private boolean isElected() {
+        return log.isDone() && getLog().isElected();
+    }
+
+    private boolean isPreferredLeader() {
+        return node.routing().getReplicaNodeIds(shardId).indexOf(node.nodeId()) == 0;
+    }
+
     private boolean isStandby() {
         return node.nodeId().equals(findStandbyNodeId());
     }
@@ -293,10 +301,12 @@ public final class ShardReplica {
          * A leader has priority until another replica of the node lags, and then only for ticks and within its budget.
          * The follower is not raised instead, because a thread that is inside a long entry cannot raise its own, and would
          * starve. An elected replica that has yet to apply its log always has priority, because its clients wait for that.
+         * On a node that leads nothing, the preferred leader catches up before the other replicas and the compiler.
          */
         private boolean hasPriority(LogEntry entry) {
             if (leader == null) {
-                return log.isDone() && getLog().isElected();
+                return isElected()
+                        || (isPreferredLeader() && node.replicas().stream().noneMatch(ShardReplica::isElected));
             }
             return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower)
                     || priorityBudget.recordUsage(BackgroundRunner.getThreadCpuNanos(), System.nanoTime())
