@@ -45,12 +45,33 @@ supply slices, the policy and minimum powers.
 
 Relief adds at most 0.65% here. Network rent is within £0.0002 of zero: each fill rounds to whole Wh.
 
+## Withdrawn bids
+
+Between shards, homes that timed a cancel inside a round kept the seller's premium. `ReliefTest` gained in three of three attempts on
+four shards, in both directions. The bidder need not cancel: a neighbour's cancel fills the bid at the energy price, with the same result.
+
+| Option | Result |
+|---|---|
+| Fill the buyer first | Rejected on paper. Its fill exceeds the limit until the sale commits |
+| Pay the premium after the buyer fills | Rejected on paper. A withdrawal leaves a firm sale below its limit price |
+| Fund premiums from collected rent | Rejected on paper. The default collects none, so no round could start |
+| A loss budget per market | Rejected on paper. One home could stop a substation's relief |
+| Lock the bid, or bill its withdrawal | Not built. Either could close the gap, but needs refused cancels or a charge without energy, which clients do not expect |
+| Suspend the home's bids until its unpaid premium is written off | Chosen. No fill, price or message changes |
+
+The same test now gains in one of three attempts. The first version of it used a premium of 2p, and gained twice where half a lot
+left exactly the tolerated 1p unpaid; it now uses £2. With seed 913, `fills.csv` is byte-identical before and after on `evening-peak`,
+`export-congestion`, `city_churn` and `rural_solar`. These are offline simulations: how often a cluster suspends an honest home is not measured.
+
+**The gap is bounded, not closed.** Each bidding home can still leave one round's premium unpaid, and a round can span many slots.
+The write-off is slow by design: £2 suspends a home for 199 days. The bidder accrues the premium whoever caused the remainder, including
+a neighbour that cancels, or a seller that shrinks its offer below the bidder's minimum power.
+
 ## What failed
 
 - **Reversing unsold relief** (e6b1383). A sale whose buyer had withdrawn was curtailed, so nobody could gain from a cancelled bid.
   The benchmark and the fault simulation both reported curtailments without a derating. Fills are now firm, and the rent account
-  pays. **This leaves a gap:** homes that time a cancel inside a round between shards gain up to `max_relief_rent` on one lot per
-  attempt, even if no other order fills. Charging a counted bid for its withdrawal would close it.
+  pays. See [Withdrawn bids](#withdrawn-bids).
 - **Both directions in one round** counted an order as seller and as buyer. Ten of 5,000 fault runs failed: nine by such
   curtailments, and one because a feeder kept the estimated curve that a sale reports.
 - **Wrong guess:** that a scan budget made the cost negligible. With four million devices and no commands, relief took 38% of a node.

@@ -36,6 +36,7 @@ final class ReliefQuoter {
     private final Boundary boundary;
     private final Matcher matcher;
     private final ScanTimer timer;
+    private final UnpaidPremiums unpaidPremiums;
     /** By row, the demand above the feeder's own limit. */
     private final Table excessWatts;
 
@@ -52,6 +53,11 @@ final class ReliefQuoter {
         boundary = book.boundary;
         timer = new ScanTimer(horizon.getClock(), book.workspace.reliefBudget);
         excessWatts = new Table(horizon.getRowCount(), 1);
+        unpaidPremiums = new UnpaidPremiums(horizon);
+    }
+
+    UnpaidPremiums getUnpaidPremiums() {
+        return unpaidPremiums;
     }
 
     long getExcessWatts(int row) {
@@ -155,9 +161,10 @@ final class ReliefQuoter {
             loadOrder(order);
             long neededWh = computeNeededWh(order, rows);
             int rank = neededWh > 0 ? ranker.computeRank(order) : 0;
+            boolean suspended = unpaidPremiums.isSuspended(orders.getHome(order));
             for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
                 long watts = computeWatts(order, row, getEnergyCost(row), neededWh, Long.MAX_VALUE);
-                if (watts > 0) {
+                if (watts > 0 && !(suspended && boundary.isAncestorBinding(row))) {
                     long rowId = horizon.toRowId(row);
                     quotesByRowId.merge(
                             rowId,
@@ -253,7 +260,7 @@ final class ReliefQuoter {
         return neededWh;
     }
 
-    private int getRemainingSeconds(int row) {
+    int getRemainingSeconds(int row) {
         return (int) Math.min(
                 horizon.getSlotSeconds(), horizon.getEndSecond(Horizon.toSlot(row)) - horizon.getTradingSecond());
     }
@@ -279,5 +286,6 @@ final class ReliefQuoter {
         codec.transferBits(congestedRows);
         offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
         quotes = ReliefQuote.transferQuotes(codec, quotes);
+        unpaidPremiums.transfer(codec);
     }
 }

@@ -26,6 +26,7 @@ final class ReliefTrader implements ReliefExecutor {
     private final Trader trader;
     private final Matcher matcher;
     private final ReliefQuoter quoter;
+    private final UnpaidPremiums unpaidPremiums;
     private final Runnable requestCurves;
     /** Whether the open round has filled an order here. */
     private boolean hasTraded;
@@ -40,6 +41,7 @@ final class ReliefTrader implements ReliefExecutor {
         orders = book.orders;
         horizon = book.horizon;
         boundary = book.boundary;
+        unpaidPremiums = quoter.getUnpaidPremiums();
     }
 
     @Override
@@ -67,6 +69,9 @@ final class ReliefTrader implements ReliefExecutor {
 
     @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
+        if (request.step() == ReliefStep.BID || request.step() == ReliefStep.CLOSE) {
+            unpaidPremiums.clearRound();
+        }
         Execution execution = new Execution(request);
         switch (request.step()) {
             case BID -> execution.serveBuyers(true);
@@ -76,6 +81,7 @@ final class ReliefTrader implements ReliefExecutor {
                 execution.serveBuyers(true);
                 // If the bids have changed since they were counted, any queued order is better than unsold relief.
                 execution.serveBuyers(false);
+                execution.assignUnpaidPremiums();
             }
             case CLOSE -> {
                 if (hasTraded) {
@@ -153,12 +159,24 @@ final class ReliefTrader implements ReliefExecutor {
             }
         }
 
+        /** A row that no longer allows relief is skipped, because no bidder caused its remainder. */
+        void assignUnpaidPremiums() {
+            for (ReliefLot lot : ReliefLot.subtractLots(request.lots(), listExecutedLots())) {
+                int row = getRow(lot);
+                if (!local && row >= 0 && boundary.allowsRelief(row)) {
+                    unpaidPremiums.assignPremium(lot, row, quoter.getRemainingSeconds(row));
+                }
+            }
+            unpaidPremiums.clearRound();
+        }
+
         /** Gives the loaded order up to {@code maxWh} of the lots. */
         private void serveOrder(int order, long maxWh) {
             boolean trading = request.step() == ReliefStep.SELL || request.step() == ReliefStep.BUY;
             if (trading) {
                 trader.begin(order);
-            } else if (countedDevices.contains(orders.getDevice(order))) {
+            } else if (countedDevices.contains(orders.getDevice(order))
+                    || (!selling && !local && unpaidPremiums.isSuspended(orders.getHome(order)))) {
                 return;
             }
             long remainingWh = maxWh;
@@ -173,6 +191,8 @@ final class ReliefTrader implements ReliefExecutor {
                     countedDevices.add(orders.getDevice(order));
                     if (trading) {
                         fillOrder(order, lot, watts);
+                    } else if (!selling) {
+                        unpaidPremiums.recordBid(orders.getHome(order), lot.rowId(), watts);
                     }
                 }
             }
@@ -190,6 +210,8 @@ final class ReliefTrader implements ReliefExecutor {
                 // The response shifts the reported curve, which is only an estimate where the capacity caps it.
                 int slot = Horizon.toSlot(getRow(lot));
                 book.queueChanges[Horizon.toDirection(getRow(lot)).getIndex()].record(slot, slot + 1, 0);
+            } else {
+                unpaidPremiums.recordPurchase(orders.getHome(order), lot.rowId(), watts);
             }
         }
 

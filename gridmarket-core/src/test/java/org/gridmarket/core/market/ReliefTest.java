@@ -12,6 +12,8 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
@@ -173,6 +175,94 @@ class ReliefTest {
         assertThat(cancelBidAfter(4, tickCount).getEvents())
                 .extracting(RecordedEvent::type)
                 .doesNotContain(EventType.CURTAILED);
+    }
+
+    /** A cancel by "a" also withdraws the bid, because "b" then fills from the headroom that it frees. */
+    @ParameterizedTest
+    @CsvSource({"BUY, b", "BUY, a", "SELL, b", "SELL, a"})
+    void withdrawnBidGainsMoneyAtMostOnceBetweenShards(Side side, String cancellingId) {
+        long maxGainCount = 0;
+        for (int tickCount = 2; tickCount <= 14; tickCount++) {
+            TestGrid grid = createDelayedTree();
+            long gainCount = 0;
+            for (int slot = 1; slot <= 3; slot++) {
+                gainCount += runWithdrawal(grid, side, slot, cancellingId, tickCount, 40_000) > 0 ? 1 : 0;
+            }
+            grid.finishAudit();
+            maxGainCount = Math.max(maxGainCount, gainCount);
+        }
+
+        assertThat(maxGainCount).isEqualTo(1);
+    }
+
+    @Test
+    void suspendedHomeDoesNotBlockTheBidOfAnotherFeeder() {
+        TestGrid grid = createTreeWithSuspendedHome();
+        placeInSlot(grid, "a", buy(5000), 2);
+        grid.runPriceRounds();
+        placeInSlot(grid, "b", buy(5000).withLevel(ServiceLevel.GOLD), 2);
+        placeInSlot(grid, "d", buy(5000), 2);
+        grid.runPriceRounds();
+        placeInSlot(grid, "c", sell(5000).withLimitPrice(ASK_PRICE), 2);
+        grid.runTicks(5 * TICKS_IN_TWO_SECONDS);
+
+        assertThat(sumFilledWh(grid, "d")).isEqualTo(5000);
+    }
+
+    /** The unpaid premium of 2p falls to the limit of 1p in 48 slots. */
+    @ParameterizedTest
+    @CsvSource({"47, 0", "49, 5000"})
+    void suspensionEndsWhenTheUnpaidPremiumIsWrittenOff(int slot, long expectedWh) {
+        TestGrid grid = createTreeWithSuspendedHome();
+        grid.setPrice("gsp", slot + 1, ENERGY_PRICE);
+        grid.advanceTo(TestGrid.toSlotMillis(slot));
+        placeInSlot(grid, "a", buy(5000), slot + 1);
+        grid.runPriceRounds();
+        placeInSlot(grid, "b", buy(5000), slot + 1);
+        grid.runPriceRounds();
+        placeInSlot(grid, "c", sell(5000).withLimitPrice(ASK_PRICE), slot + 1);
+        grid.runTicks(5 * TICKS_IN_TWO_SECONDS);
+
+        assertThat(sumFilledWh(grid, "b")).isEqualTo(expectedWh);
+    }
+
+    private static TestGrid createDelayedTree() {
+        TestGrid grid = describeTree("substation", 4).build();
+        grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+        return grid;
+    }
+
+    /** Returns a tree in which the home of "b" has left a premium of 2p unpaid. */
+    private static TestGrid createTreeWithSuspendedHome() {
+        for (int tickCount = 2; tickCount <= 14; tickCount++) {
+            TestGrid grid = createDelayedTree();
+            if (runWithdrawal(grid, Side.BUY, 1, "b", tickCount, 400) > 0) {
+                return grid;
+            }
+        }
+        throw new AssertionError("no tickCount from 2 to 14 cancels between the BID and BUY steps");
+    }
+
+    /** Cancels {@code tickCount} ticks after an offer of relief, and returns the homes' joint gain over the energy price. */
+    private static long runWithdrawal(
+            TestGrid grid, Side side, int slot, String cancellingId, int tickCount, int premiumPrice) {
+        int sign = side.getDirection().getSign();
+        long oldAmount = sumAmounts(grid, "a", "b", "c");
+        for (String deviceId : List.of("a", "b")) {
+            placeInSlot(grid, deviceId, TestOrder.of(side, 5000), slot);
+            grid.runPriceRounds();
+        }
+        TestOrder offer = TestOrder.of(side == Side.BUY ? Side.SELL : Side.BUY, 5000);
+        placeInSlot(grid, "c", offer.withLimitPrice(ENERGY_PRICE + sign * premiumPrice), slot);
+        grid.runTicks(tickCount);
+        grid.submit(cancellingId, Action.CANCEL, "slot-" + slot, null, Command.NO_QUOTE);
+        grid.runPriceRounds();
+        long importWh = sign * (sumFilledWh(grid, "a", "b") - sumFilledWh(grid, "c"));
+        return importWh * ENERGY_PRICE - (sumAmounts(grid, "a", "b", "c") - oldAmount);
+    }
+
+    private static void placeInSlot(TestGrid grid, String deviceId, TestOrder order, int slot) {
+        grid.submit(deviceId, Action.PLACE, "slot-" + slot, order.withSlots(slot, slot), Command.NO_QUOTE);
     }
 
     private static TestGrid cancelBidAfter(int shardCount, int tickCount) {
