@@ -70,10 +70,10 @@ class OperatorCommandsTest {
         }
         Files.writeString(
                 scenario.resolve("base_load.csv"), "node_id,start,load_kw\nnorth-1,2030-01-16T20:00:00Z,1.234\n");
-        Files.writeString(
-                scenario.resolve("supply.csv"),
-                "published_at,gsp_id,start,price_per_mwh,quantity_kw\n"
-                        + "2030-01-15T17:00:00Z,gsp,2030-01-16T20:00:00Z,777.77,500\n");
+        Files.writeString(scenario.resolve("supply.csv"), """
+                published_at,gsp_id,start,price_per_mwh,quantity_kw
+                2030-01-15T17:00:00Z,gsp,2030-01-16T20:00:00Z,777.77,500
+                """);
 
         TestCommandLine.runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);
 

@@ -38,7 +38,8 @@ public final class EntryRecords {
     EntryRecords(RecordBuffer records) {
         ByteBuffer source = records.getBytes();
         startPosition = records.getStartPosition();
-        bytes = Arrays.copyOf(source.array(), source.limit());
+        bytes = new byte[source.limit()];
+        source.get(0, bytes);
         buffer = ByteBuffer.wrap(bytes);
     }
 
