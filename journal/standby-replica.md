@@ -106,3 +106,4 @@ The witness saves CPU only where it is spare.
 | 2017 (3 faults), 2019 (36, with moves, TLS and retention) | Passed |
 | 2018 (36) | No safety violation. `FAILOVER` failed in the gateway client |
 | 2016, and 7301 twice | `RECOVERY` failed: retried batches were answered too slowly. Seed 7301 failed in the same way with three executing replicas |
+| 7301, after the fix for that | No safety violation in 31 faults, on an overloaded machine. `FAILOVER` failed with 5.4 s under slow writes. `RECOVERY` failed, and ended the run before the audit: one command with a sequence gap got no answer in 300 s. The cause was not isolated |
