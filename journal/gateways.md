@@ -10,7 +10,7 @@ the whole history from disk to find its own events. The cost followed clients ti
 
 | Part | Kept | Alternative, and why not |
 |---|---|---|
-| Where to merge | A gateway on every node, with one stream to each shard | A separate tier only: three-node clusters would need more machines. Nodes without shards become that tier once they are a quarter of the cluster |
+| Where to merge | A gateway on every node, with one stream to each shard | A separate tier only: three-node clusters would need more machines. Nodes without shards become that tier once there is one for every four others |
 | The gateway's routing | The Java client itself, so retries, moves and leader changes are written once | A byte-level relay would save a decode and an encode. Receiving requests takes 4% of a node in all |
 | Its identity | A token that each leader's node issues over the peer port. The gateway checks the caller's scope | Forwarding each caller's token (2af2bce): streams again number tokens times shards |
 | Events | Each entry's records are indexed once in memory, and all feeds share a shard's stream | A history reader for each feed, which remains for those that lag |
