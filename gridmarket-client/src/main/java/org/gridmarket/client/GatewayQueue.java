@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.WireLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +41,20 @@ final class GatewayQueue {
     /** Halves at an overload, so that the retries of a long queue do not add to it. */
     private double window = WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT;
 
-    /** Commands in flight for a second or two leave the window, so a shard without a leader cannot fill it. */
+    /** In flight for a second or two. They leave the window while a shard is silent, so that shard cannot fill it. */
     private int stalledCount;
 
+    private boolean hasSilentShard;
     private long stalledEndNumber;
     private long sampledNumber;
     private long sampleNanos = System.nanoTime();
 
     void add(PendingCommand command) {
         unsent.add(command);
+    }
+
+    void setSilentShard(boolean isSilent) {
+        hasSilentShard = isSilent;
     }
 
     boolean isEmpty() {
@@ -59,7 +64,9 @@ final class GatewayQueue {
     boolean canSend() {
         return !unsent.isEmpty()
                 && inFlightByNumber.size()
-                        < Math.min(WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT, stalledCount + (int) window);
+                        < Math.min(
+                                WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT,
+                                (hasSilentShard ? stalledCount : 0) + (int) window);
     }
 
     boolean isNextBatchComplete() {
@@ -113,14 +120,14 @@ final class GatewayQueue {
 
     /** Keeps a command that met a sequence gap and returns true, if an earlier one of its device is still unanswered. */
     boolean tryRetryGap(PendingCommand command) {
-        Command late = command.command();
+        String deviceId = command.command().deviceId();
+        Comparator<PendingCommand> order = PendingCommand.compareBySubmission(System.nanoTime());
         // The gap can overtake the refusal that caused it.
-        if (!blockedByDeviceId.containsKey(late.deviceId())
+        if (!blockedByDeviceId.containsKey(deviceId)
                 && inFlightByNumber.values().stream()
-                        .map(PendingCommand::command)
-                        .anyMatch(other -> other.sequence() < late.sequence()
-                                && other.deviceId().equals(late.deviceId()))) {
-            blockedByDeviceId.put(late.deviceId(), new ArrayList<>());
+                        .anyMatch(other ->
+                                other.command().deviceId().equals(deviceId) && order.compare(other, command) < 0)) {
+            blockedByDeviceId.put(deviceId, new ArrayList<>());
         }
         return tryJoinBlocked(command);
     }

@@ -315,6 +315,7 @@ final class GatewayStream implements CommandPath {
         silenceDeadlineNanos = nowNanos + (MAX_SILENCE_NANOS << failureCount);
         pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
         int silenceMillis = response.getShardSilenceMillis();
+        queue.setSilentShard(silenceMillis > MAX_SHARD_SILENCE_MILLIS);
         if (silenceMillis <= MAX_SHARD_SILENCE_MILLIS) {
             cancelCandidate();
             source.hasResponded = true;

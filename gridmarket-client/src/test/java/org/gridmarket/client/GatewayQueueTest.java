@@ -48,7 +48,7 @@ class GatewayQueueTest {
     }
 
     @Test
-    void stalledCommandsLeaveTheWindow() {
+    void stalledCommandsLeaveTheWindowWhileAShardIsSilent() {
         queue.halveWindow();
         long nowNanos = System.nanoTime();
         submittedCount = TimeUnit.HOURS.toNanos(1);
@@ -58,7 +58,18 @@ class GatewayQueueTest {
         queue.expire(nowNanos + TimeUnit.SECONDS.toNanos(1));
         assertThat(queue.canSend()).isFalse();
         queue.expire(nowNanos + TimeUnit.SECONDS.toNanos(2));
+        assertThat(queue.canSend()).isFalse();
+        queue.setSilentShard(true);
         assertThat(queue.takeBatch()).hasSize(72);
+    }
+
+    @Test
+    void reportsAGapThatOnlyLaterSubmissionsFollow() {
+        submit("a", 1000);
+        submit("a", 1);
+        queue.takeBatch();
+
+        assertThat(queue.tryRetryGap(queue.removeInFlight(0))).isFalse();
     }
 
     @Test
