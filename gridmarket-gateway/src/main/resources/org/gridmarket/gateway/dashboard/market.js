@@ -191,7 +191,9 @@ function createMoneyPanel({ money }) {
     createFigure("Charged", formatMoney(money.chargedGbp)),
     createFigure("To supply", formatMoney(money.paidToSupplyGbp)),
     createFigure("To devices", formatMoney(money.paidToDevicesGbp)),
-    createFigure("Rent", formatMoney(money.congestionRentGbp)),
+    createFigure("Rent", formatMoney(money.networkRentGbp)),
+    createFigure("Release margin", formatMoney(money.releaseMarginGbp)),
+    createFigure("Supply spread", formatMoney(money.supplySpreadGbp)),
   );
   return createPanel("Money", "all fills so far", figures);
 }

@@ -77,7 +77,14 @@ interface MarketSlot extends PricedSlot {
 interface MarketDetail extends Market {
   marginKw: number;
   shortfallPercent: Record<ServiceLevel, number>;
-  money: { chargedGbp: number; paidToDevicesGbp: number; paidToSupplyGbp: number; congestionRentGbp: number };
+  money: {
+    chargedGbp: number;
+    paidToDevicesGbp: number;
+    paidToSupplyGbp: number;
+    networkRentGbp: number;
+    releaseMarginGbp: number;
+    supplySpreadGbp: number;
+  };
   slots: MarketSlot[];
 }
 
