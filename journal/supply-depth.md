@@ -86,6 +86,31 @@ On seed 8311, which was not used to choose, three pairs went from 7.8, 7.0 and 6
 The effect on messages between shards was not measured. Reports of changed slots only were not tried.
 A tree with one tranche per slot, or without trades and publications, runs no round.
 
+## No wait at the command
+
+The wait made the demo's documented order answer `partial`, where the release answers `filled`. Each cell is the change in charges, in %,
+and the spread, in % of charges, for seeds 7101 to 7103, one run each. Served energy differed by at most 0.13 point.
+
+| At a command | `shortage-50` | `suburb-day` |
+|---|---|---|
+| The excess always waits (`666d549`) | 0 / 3.2 to 6.0 | 0 / 1.6 to 2.1 |
+| It never waits | 1.7 to 3.4 / 7.1 to 11.2 | 0.1 to 0.9 / 2.5 to 2.8 |
+| **It waits only if the advance limit is below the order's energy** | 0.2 to 0.8 / 5.6 to 8.6 | −0.1 to 0.6 / 2.2 to 2.5 |
+
+A second pass that completes the order changes one interval twice in an event, which the audit refuses.
+
+## Republication
+
+On `shortage-50`, seed 7103, one slot paid the supplier £3.67, below its cheapest published tranche. A new curve leaves loads in different
+tranches at a cost that nobody paid, and each feeder skipped only the gain of its next round. **Wrong guess:** that one round removes that
+cost. It does not if it was already open, or if a feeder is cut off. Nor can a feeder decide alone, because the gain can arise at the one that
+receives the load. New prices at the same edges had the same fault.
+
+Now the root marks the slot, and no feeder posts a gain until all confirm in one round that their loads are in the level's tranche.
+`check_run.py` failed on two of seeds 7101 to 7103 before, and on none after. The property that publications alone leave the supplier's
+payment unchanged failed on 35 of 1,000 seeds before, and on none after. It still failed on 5 with a tolerance of 2 Wh at the edges and
+no mark from a feeder without load.
+
 ## Faults that the tests found
 
 - Reports carried loads, which a commit outdates. They now carry net imports, which no round changes.
@@ -98,3 +123,8 @@ A tree with one tranche per slot, or without trades and publications, runs no ro
 
 A feeder gets at most its share of a tranche's width in one round. A large order on a small feeder therefore needs many rounds in a narrow
 tranche. With a limit price it fills slowly, and without one it times out and pays spread. A subtree that is cut off does not balance itself.
+
+A gain can be posted at the feeder that receives the load, so the supplier's payment and the spread are meaningful only as sums over a tree.
+
+With `-DsupplySeedCount=1000`, seed 622 of the merit-order property failed at `666d549` and before it: the supplier kept £0.08 that homes had
+overpaid. The cause is unknown. One full-size supply point had a spread of 14.1% at speed 1 at `9d33847`, before the wait. It has not been measured since.

@@ -145,7 +145,7 @@ final class CommandHandler {
         } else if (terms != null && command.quoteVersion() != Command.NO_QUOTE) {
             matcher.fillAtQuote(order, command.quoteVersion(), quotedAdvanceLimitWh);
         } else if (terms != null) {
-            matcher.fill(order);
+            matcher.fillAtCommand(order);
         }
         trader.commit(order);
         trader.emit(order, toEventType(command.action()), command);

@@ -30,6 +30,9 @@ final class Matcher {
     /** The energy of the order being filled that waits for a balancing round. */
     private long waitingWh;
 
+    /** Whether the current fill may complete an order at its command, and so does not wait for depth. */
+    private boolean completing;
+
     Matcher(Book book, Trader trader) {
         this.book = book;
         this.trader = trader;
@@ -47,6 +50,16 @@ final class Matcher {
     void fill(int order) {
         if (orders.getUnfilledWh(order) > 0) {
             fillSegments(order, Command.NO_QUOTE, book.policy.computeAdvanceLimitWh(order), false);
+        }
+    }
+
+    /** Fills the order at its command. If its advance limit allows a whole fill, no part waits for depth. */
+    void fillAtCommand(int order) {
+        if (orders.getUnfilledWh(order) > 0) {
+            long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
+            completing = advanceLimitWh >= orders.getEnergyWh(order);
+            fillSegments(order, Command.NO_QUOTE, advanceLimitWh, false);
+            completing = false;
         }
     }
 
@@ -136,7 +149,8 @@ final class Matcher {
 
     /** Returns the part of {@code energyWh} that waits for depth: all of it, if the rest would be below the minimum power. */
     private long deferExcess(int order, int segment, long energyWh) {
-        long excessWh = evaluator.namesQuote() ? 0 : book.depthWait.deferExcess(getSegmentRow(order), energyWh);
+        long excessWh =
+                completing || evaluator.namesQuote() ? 0 : book.depthWait.deferExcess(getSegmentRow(order), energyWh);
         return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
     }
 

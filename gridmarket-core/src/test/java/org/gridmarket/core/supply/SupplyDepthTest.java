@@ -25,22 +25,28 @@ class SupplyDepthTest {
     private static final int LOW_PRICE = 5000;
     private static final int HIGH_PRICE = 30_000;
 
+    private static GridBuilder describeTree(int shardCount) {
+        return GridBuilder.describeTree(400_000, 400_000, 100_000).assignShards(shardCount);
+    }
+
     private static TestGrid buildTree(int shardCount) {
-        TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
-                .assignShards(shardCount)
-                .build();
+        TestGrid grid = describeTree(shardCount).build();
         publishSupply(grid, "gsp", 8000);
         return grid;
     }
 
     private static void publishSupply(TestGrid grid, String rootId, long lowPriceWatts) {
+        submitSupply(grid, rootId, lowPriceWatts);
+        grid.runPriceRounds();
+    }
+
+    private static void submitSupply(TestGrid grid, String rootId, long lowPriceWatts) {
         grid.publishSupply(
                 rootId,
                 toSlotMillis(1),
                 toSlotMillis(2),
                 new Tranche(LOW_PRICE, lowPriceWatts),
                 new Tranche(HIGH_PRICE, 400_000));
-        grid.runPriceRounds();
     }
 
     private static Money sumSettlement(TestGrid grid) {
@@ -100,20 +106,35 @@ class SupplyDepthTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    void fillBeyondTheSliceWaitsForTheCheaperSupplyOfASibling(int shardCount) {
-        TestGrid grid = buildTree(shardCount);
+    void queuedFillBeyondTheSliceWaitsForTheCheaperSupplyOfASibling(int shardCount) {
+        TestGrid grid = startQueuedFill(shardCount, 3000);
 
-        assertThat(grid.place("a", buy(3000)).filledWh()).isEqualTo(2000);
+        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(2000);
         grid.runTicks(2 * shardCount);
 
         assertThat(sumSettlement(grid)).isEqualTo(new Money(3000L * LOW_PRICE, 0, 3000L * LOW_PRICE, 0));
     }
 
+    /** Queues a buy before supply is published, and returns the tree in the tick of its first fill. */
+    private static TestGrid startQueuedFill(int shardCount, int energyWh) {
+        TestGrid grid = describeTree(shardCount).setSuppliedHours(0).build();
+        grid.place("a", buy(energyWh));
+        submitSupply(grid, "gsp", 8000);
+        for (int tick = 0; tick < 100 && grid.getLastEvent("a").filledWh() == 0; tick++) {
+            grid.runTicks(1);
+        }
+        return grid;
+    }
+
+    @Test
+    void orderThatMayFillWholeAtItsCommandDoesNotWait() {
+        assertThat(buildTree(4).place("a", buy(3000)).sumAmounts()).isEqualTo(2000L * LOW_PRICE + 1000L * HIGH_PRICE);
+    }
+
     @Test
     void waitTimesOutAndDoesNotRecurWhileTheRootIsCutOff() {
-        TestGrid grid = buildTree(4);
+        TestGrid grid = startQueuedFill(4, 3000);
         grid.getNetwork().isolateMarket("gsp");
-        grid.place("a", buy(3000));
         grid.runPriceRounds();
 
         assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(3000);
