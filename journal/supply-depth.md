@@ -118,6 +118,7 @@ no mark from a feeder without load.
 - A round that a feeder missed was not repeated. The root now repeats all slots when its reachable share changes.
 - Depth that a feeder requested and did not use stayed there. A plain round now follows.
 - A feeder that moved away from an edge requested nothing, so its siblings could not sell at the higher price.
+- Relief fills bypassed the slices. When only one side of a lot traded, the loads no longer summed to the net import: −1,339 Wh against −989.
 
 ## Limits
 

@@ -9,7 +9,7 @@ import org.gridmarket.core.state.Codec;
  *
  * @param rowId see {@link org.gridmarket.core.time.Horizon#toRowId}
  * @param cost the price of both sides, negated in an export row
- * @param energyPrice the price at which both sides post to the supplier, so that the postings cancel
+ * @param energyPrice the energy price at the congested market when it created the lot
  */
 public record ReliefLot(long rowId, int cost, int energyPrice, long watts) {
     private static final ReliefLot BLANK = new ReliefLot(0, 0, 0, 0);

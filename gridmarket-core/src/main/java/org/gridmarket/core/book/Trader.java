@@ -169,7 +169,7 @@ final class Trader {
 
     /**
      * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}.
-     * The lot's other side cancels the flow, so the trade moves no price. The caller checks the headroom.
+     * The lot's other side may never trade, so the energy moves the slice. The caller checks the headroom.
      *
      * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
      */
@@ -182,10 +182,9 @@ final class Trader {
         int importWh = orders.getDirection(order).getSign() * energyWh;
         long value = (long) importWh * Horizon.toDirection(congestedRow).getSign() * lot.cost();
         long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
-        long energyAmount = (long) importWh * lot.energyPrice();
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        book.ledger.postSupply(slot, energyAmount);
+        long energyAmount = book.maker.tradeEnergy(slot, importWh);
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh);

@@ -146,6 +146,11 @@ public final class MarketMaker {
         return rent + energy.trade(slot, importWh, crossed);
     }
 
+    /** Does what {@link #trade} does, but charges no rent. */
+    public long tradeEnergy(int slot, int importWh) {
+        return energy.trade(slot, importWh, false);
+    }
+
     public void collectHotObjects(List<Object> objects) {
         Collections.addAll(objects, this, energy);
     }
