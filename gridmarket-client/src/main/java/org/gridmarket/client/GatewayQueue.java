@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayQueue {
 
-    private static final int MIN_WINDOW = 128;
+    private static final int MIN_WINDOW = 512;
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int DECISIONS_PER_WINDOW_INCREMENT = 8;
 

@@ -52,8 +52,8 @@ class GatewayQueueTest {
         queue.halveWindow();
         long nowNanos = System.nanoTime();
         submittedCount = TimeUnit.HOURS.toNanos(1);
-        LongStream.rangeClosed(1, 200).forEach(sequence -> submit("a", sequence));
-        assertThat(queue.takeBatch()).hasSize(128);
+        LongStream.rangeClosed(1, 584).forEach(sequence -> submit("a", sequence));
+        assertThat(queue.takeBatch()).hasSize(512);
 
         queue.expire(nowNanos + TimeUnit.SECONDS.toNanos(1));
         assertThat(queue.canSend()).isFalse();
