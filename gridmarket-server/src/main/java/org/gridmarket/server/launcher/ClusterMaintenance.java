@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
@@ -34,6 +35,7 @@ import org.gridmarket.protocol.control.ShardStatus;
 
 /** An operator's side of the {@code Maintenance} service. The methods block. */
 public final class ClusterMaintenance {
+    private static final long RESUME_TIMEOUT_SECONDS = 3;
     private final GridClient client;
     private final ClusterMonitor monitor;
     private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
@@ -115,7 +117,7 @@ public final class ClusterMaintenance {
         if (!problems.isEmpty()) {
             throw new ClusterException("the cluster cannot pause while " + problems.get(0));
         }
-        setPaused(status, readPauseReference(), true);
+        setPaused(status, readPauseReference(), true).forEach(Futures::await);
         monitor.awaitStatus(ClusterMaintenance::listMissingSnapshots);
     }
 
@@ -123,7 +125,11 @@ public final class ClusterMaintenance {
     public void resumeCluster() {
         PauseReference pause = readPauseReference();
         callMethod(MaintenanceGrpc.getResumeMethod(), pause);
-        setPaused(readStatus(), pause, false);
+        setPaused(readStatus(), pause, false).stream()
+                .map(call -> call.orTimeout(RESUME_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .exceptionally(failure -> NodeResponse.getDefaultInstance()))
+                .toList()
+                .forEach(Futures::await);
     }
 
     CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
@@ -155,14 +161,14 @@ public final class ClusterMaintenance {
                 .build();
     }
 
-    private void setPaused(ClusterStatus status, PauseReference pause, boolean paused) {
-        status.getNodesList().stream()
+    private List<CompletableFuture<NodeResponse>> setPaused(
+            ClusterStatus status, PauseReference pause, boolean paused) {
+        return status.getNodesList().stream()
                 .filter(NodeStatus::getReachable)
                 .map(node -> callNode(
                         node.getMember().getId(),
                         NodeRequest.newBuilder().setSetPaused(paused).setPause(pause)))
-                .toList()
-                .forEach(Futures::await);
+                .toList();
     }
 
     private static List<String> listMissingSnapshots(ClusterStatus status) {
