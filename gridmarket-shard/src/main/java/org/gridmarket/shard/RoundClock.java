@@ -2,6 +2,7 @@ package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.Rounds;
+import org.gridmarket.shard.clock.TimeSource;
 
 /**
  * Chooses a node's {@link Rounds}. Their phase comes from market time, on which the nodes agree. Their interval grows with the
@@ -23,6 +24,13 @@ final class RoundClock {
 
     Rounds getRounds() {
         return rounds;
+    }
+
+    /** Returns the rounds on the scale of {@link System#nanoTime}, whose origin differs from that of {@code time}. */
+    Rounds getSystemRounds(TimeSource time) {
+        Rounds current = rounds;
+        return new Rounds(
+                current.originNanos() + System.nanoTime() - time.getMonotonicNanos(), current.intervalNanos());
     }
 
     /** @param commonMillis real time since an instant on which all nodes agree */

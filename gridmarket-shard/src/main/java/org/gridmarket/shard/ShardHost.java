@@ -163,7 +163,7 @@ public final class ShardHost implements AutoCloseable {
     }
 
     public Rounds getRounds() {
-        return node.roundClock().getRounds();
+        return node.roundClock().getSystemRounds(node.time());
     }
 
     public MarketClock getClock() {
