@@ -91,7 +91,7 @@ public final class ShardLeader {
     }
 
     public Rounds getRounds() {
-        return node.roundClock().getRounds();
+        return node.roundClock().getSystemRounds(node.time());
     }
 
     /** Counts a batch that was answered with a retry-after. */
@@ -178,7 +178,7 @@ public final class ShardLeader {
 
         @Override
         public Rounds getRounds() {
-            return ShardLeader.this.getRounds();
+            return node.roundClock().getRounds();
         }
 
         @Override
