@@ -186,12 +186,17 @@ public final class FaultCheck {
                 getRetention());
         try (Recorder recorder = new Recorder(outputDirectory)) {
             recorder.addListener(checker);
-            try (Workload workload = new Workload(cluster, client, recorder, scenario, workloadOptions)) {
+            Workload workload = new Workload(cluster, client, recorder, scenario, workloadOptions);
+            try {
                 runUntilViolation(workload, () -> {
                     disturbance.run(recorder);
                     SettlementWriter.write(outputDirectory, workload.finishRun());
                     return true;
                 });
+            } finally {
+                // Closing the clients fails their pending commands, which would hide the cause of a failed run.
+                recorder.removeListener(checker);
+                workload.close();
             }
             if (findings.isClean()) {
                 finalDisturbance.run(recorder);
