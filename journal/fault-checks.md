@@ -290,7 +290,7 @@ snapshot, so the install that the test awaits never came. It did not recur in 15
 
 ## Seeds 1201 to 1211
 
-Each seed ran once, and [all passed](../docs/promises.md#faults): 686 faults, 500 of them on the final build, with 6.7 million decisions and
+Each seed ran once, and [all passed](#the-runs-of-release-010): 686 faults, 500 of them on the final build, with 6.7 million decisions and
 10,781 curtailments. Every promise had assertions; `CUT_OFF_TRADING` had 22 and `FAILOVER` 24. The core's simulation ran on the same cores
 at the lowest priority, and seeds 50,000,001 to 50,050,000 passed in both profiles.
 
@@ -336,3 +336,61 @@ Reading the product's changes found no defect:
 | Move ids | The highest id stays on a market until a higher one replaces it, and no market is removed. A forced recovery skips 2³² versions, more than the ids that it can lose. Each planner in a batch sees the earlier ones' changes |
 | `LeadershipTransfers` | It only starts ordinary elections, so a wrong decision costs time and no data |
 | `onTermEnd` | It stops a leader only of that term or an earlier one, and once. Replies still follow commit. Summaries and signals that go unsent count as lost messages. Only `slow_writes` exercises the server's side of it |
+
+## The runs of release 0.1.0
+
+All eleven runs passed, with 686 faults and 855 market moves. Two ran at a time, each on six cores of a shared 32-core virtual machine.
+
+```sh
+./gridmarket fault-check --faults FAULTS --seed SEED OPTIONS
+```
+
+| Commit | Faults per run | Seeds and their options |
+|---|---|---|
+| `2671b97` | 62 | 1201; 1202 `--moves --tls`; 1206 `--tls --clock-speed 1` |
+| `bb8e7fd` | 62 | 1203 `--clock-speed 1`; 1204 `--moves --retention-seconds 20`; 1205 `--tls`; 1207 `--moves`; 1208 `--retention-seconds 20`; 1209 `--moves --clock-speed 1` |
+| `bb8e7fd` | 64 | 1210 `--moves --tls`; 1211 |
+
+The wait is the longest of any command at an affected feeder. The target after a leader's death is 2 s, and `FAILOVER` enforces it for
+`kill_leader` and `slow_writes`. Each kind ran about 12 times without moves, and 10 times with them. The machine's load average was about 40 to 65.
+
+| Kind | Fault | Median wait, s | Worst wait, s | Worst with `--moves` ‡, s |
+|---|---|---|---|---|
+| `kill_leader` | SIGKILL of a shard's leader | 1.22 | 1.44 | 1.36 |
+| `pause_leader` | SIGSTOP until another node leads | 1.26 | 1.61 | 1.34 |
+| `pause_leader_briefly` | SIGSTOP that ends near the election | 1.20 | 1.54 | 1.61 |
+| `isolate_leader` | Two-way partition | 1.34 | 1.96 | 1.32 |
+| `block_leader_output` | The leader only receives | 1.17 | 1.52 | 1.46 |
+| `block_leader_input` | The leader only sends | 1.48 | 2.27 | 1.61 |
+| `stalled_disk` | No fsync returns | 0.20 | 0.73 | 1.20 |
+| `kill_during_recovery` | A second kill during catch-up | 1.23 | 1.54 | 5.83 |
+| `cut_one_link` | Two nodes reach only the third | 0.13 | 1.09 | 1.24 |
+| `close_connections` | Ten closures of a node's connections | 0.26 | 0.47 | 0.94 |
+| `cut_parents` | One cell cut from the rest for 8 to 12 s | 0.20 | 0.43 | 10.78 |
+| `clock_jump` | One wall clock off by up to a day | 0.25 | 0.54 | 0.36 |
+| `old_disk` | Restart from an earlier copy | 1.22 | 1.30 | 8.86 |
+| `empty_disk` | Restart without data | 1.22 | 1.52 | 1.71 |
+| `empty_disks_in_turn` | The same for all three replicas | 1.43 | 2.20 | 10.07 |
+| `torn_log` | A log's tail cut or overwritten | 1.25 | 1.46 | 9.44 |
+| `corrupt_file` | A byte inverted, or a file deleted | 1.27 | 1.49 | 5.16 |
+| `slow_disk` | 50 to 800 ms per fsync | 0.19 | 0.28 | 1.02 |
+| `slow_writes` | 125 ms to 8 s per write, for 13 to 15 s | 0.81 | 1.47 | 7.85 |
+| `full_disk` | Writes fail with ENOSPC | 0.24 | 1.36 | 0.71 |
+| `failing_fsync` | Fsyncs fail with EIO | 0.23 | 1.00 | 1.11 |
+| `replace_all_in_turn` | Each node of a cell dies, and a spare replaces it | 1.27 | 1.98 | 1.89 |
+| `backup_without_leader` | A backup while one node is dead | 1.23 | 1.73 | Not run |
+| `all_disks_full` | ENOSPC on a whole cell † | 3.98 | 5.00 | 5.23 |
+| `power_loss` | A cell is killed and loses unsynced bytes † | 5.92 | 7.20 | 8.67 |
+| `restart_all` | Every node is killed † | 7.88 | 10.58 | 10.60 |
+| `crash_during_drain` | Every node loses power while replicas move to a spare † | 8.17 | 10.86 | 14.04 |
+| `old_disk_partitioned` | Old disk, with the only other current replica unreachable † | 7.76 | 9.17 | 9.50 |
+| `empty_disk_partitioned` | The same with an empty disk † | 8.52 | 13.49 | 13.39 |
+| `old_disk_full_restart` | A cell restarts with one old and one lagging disk † | 6.46 | 8.23 | 9.69 |
+| `overlapping` | 25 random faults and repairs, with no wait for recovery † | 10.15 | 16.31 | 20.07 |
+
+† The fault removes the majority, so the wait includes the fault's own duration.
+
+‡ Markets move between the cells, so a wait can include time on the other cell while that has no majority.
+
+At `bb8e7fd`, `FaultSimulationTest` passed 50,000 fresh standard seeds and 50,000 tight ones. Later runs are in
+[operator-fault-checks.md](operator-fault-checks.md).
