@@ -96,3 +96,12 @@ took 13 s, because the herd was decided at only 67,000/s. Admission was not chan
 
 Capacity here is a burst rate. Leaders use the CPU that their nodes' followers need, and in seeds 1106 and 1114 those were still 957 and 763 entries behind 30 s after the herd.
 A failover in that time waits for those entries, and was not measured. The followers also hold them in the heap, which is the likely cause of the 577 MiB.
+
+## With gateways, the standby and rules version 2
+
+Seed 1412, on idle eight-core virtual machines, one run each.
+
+- Herding at afd8033, three cores only: capacity 212,127 commands/s, 7,171 retry-after, worst p99 4.1 s, normal after 5 s, oldest quote 616 ms.
+  An earlier attempt stalled because the calibration runs had filled its 8 GB disk.
+- Hot spot at 4e79adf: nine kills changed no history beyond the prior. Served shares were 99.8 / 77.7 / 64.0% without kills, and
+  99.8 / 77.6 / 63.8% with them. The worst 1% of homes got 91.6 / 77.6 / 73.5% of their feeder's mean, against 96.1 / 82.8 / 82.3% for 0.1.0 on another seed.

@@ -34,6 +34,8 @@ two machines differ, so small differences mean nothing. Merging, dispatch from m
 | The same for 100 s | 30,000 | No refusal; followers 36 entries behind |
 | The same for 100 s | 45,000 | 248,059 refusals; followers 1,884 entries behind |
 | With a [standby replica](standby-replica.md) from 60% CPU | 45,000 | No refusal, p50 83 ms, p99 207 ms |
+| Rounds on one clock (afd8033), two machines | 12,000 | p50 72 and 75 ms became 48 and 51; p99 133 and 132 became 101 and 123 |
+| The same | 45,000 | p50 83 and 84 ms became 68 and 62; p99 174 and 171 became 182 and 146 |
 
 A run of 60 s overstates capacity. Followers apply at low priority, and only at a lag of 500 entries does a leader yield to them.
 
@@ -48,6 +50,12 @@ We guessed that the transport was the whole gap. Once it shrank, the first versi
 
 ## What failed
 
+- **The rounds were out of phase.** Sequencers read a clock that starts with the process, and senders were given the same numbers as
+  `System.nanoTime`. We blamed slow machines, and doubled the margins, which only added 4 ms. An alternating comparison with 1a2d0ab on
+  an idle machine exposed it: at 36,000 commands/s and 400,000 devices, CPU per command fell from 78 to 50 µs, but p99 rose from 80 to 126 ms.
+- **A true gap was retried for ever,** after the fix for the overtaking gap below. Only an earlier *submission* justifies a retry.
+- **A window of 128 commands.** Two fills of the order book on cold nodes timed out after 30 s. With 512, six of six passed; the cause is not proven.
+- **A gateway on each of 24 nodes** used 85 to 90% of every core at 10,000 commands/s. Six dedicated ones brought the mean to about 60%.
 - **Falling back too soon.** In an overload every gateway is slow. Clients that left at once opened direct streams, and the overload
   fed itself. Timeouts now double with each failure, and a refusal halves the window.
 - **Leaving before the next gateway answers.** While one cell had no majority, the other cell's commands waited up to 5.3 s in
@@ -59,6 +67,9 @@ We guessed that the transport was the whole gap. Once it shrank, the first versi
 
 ## Open
 
+- With a stopped or partitioned leader, commands waited up to 6.5 s through a gateway, against 2.1 s directly. The doubling of the
+  shard-silence limit (1.3, 2.6, 5.2 s) before a client goes direct is the first suspect.
+- On twelve machines the herd's p99 was 71 to 106 s in three builds, against 72 s for 1a2d0ab. Two clients gained nothing.
 - A leader's fair queue sees a gateway as one client. A herding client usually goes direct by its rate, but until then it shares its
   gateway's queue with others.
 - A gateway reaches its own node's leader through a socket, and a decision crosses both hops twice if the client also subscribes to events.
