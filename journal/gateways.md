@@ -54,7 +54,8 @@ We guessed that the transport was the whole gap. Once it shrank, the first versi
   `System.nanoTime`. We blamed slow machines, and doubled the margins, which only added 4 ms. An alternating comparison with 1a2d0ab on
   an idle machine exposed it: at 36,000 commands/s and 400,000 devices, CPU per command fell from 78 to 50 µs, but p99 rose from 80 to 126 ms.
   A second comparison had only the gateways' half of the fix (eccf97d): 81 against 53 µs, p50 39 against 85 ms, and no difference in p99.
-  The whole fix has not been compared alternately. In both comparisons, filling the order book took about twice as long as with 1a2d0ab.
+  In both, filling the order book took about twice as long as with 1a2d0ab. With the whole fix (52442dc), the medians of three runs of only 15 s
+  were 82 against 55 µs, p50 41 against 47 ms, and p99 98 against 96 ms.
 - **A true gap was retried for ever,** after the fix for the overtaking gap below. Only an earlier *submission* justifies a retry.
 - **A window of 128 commands.** Two fills of the order book on cold nodes timed out after 30 s. With 512, six of six passed; the cause is not proven.
 - **A gateway on each of 24 nodes** used 85 to 90% of every core at 10,000 commands/s. Six dedicated ones brought the mean to about 60%.
