@@ -5,6 +5,7 @@
 
 The archive holds `paused/` (a cluster after `cluster pause`), its `backup/`, `unpaused/` (the same cluster, restarted
 and then stopped without a pause), and in `expected/` what the release's API answered during the pause.
+With `--overloads`, `south-1` also gets orders that rules version 2 commits beyond its limit, at hours 56 and 58.
 """
 
 import argparse
@@ -106,9 +107,12 @@ class Cluster:
             self.send_command(f"{home_id}-battery", terms | {"side": "sell", "energyKwh": 2, "maxPowerKw": 2})
             self.send_command(f"{home_id}-ev", terms | {"side": "buy", "energyKwh": energy_kwh, "maxPowerKw": 7})
 
-    def set_limit(self, market_id: str, limit_kw: float, start_hours: float, end_hours: float) -> None:
+    def set_limit(
+        self, market_id: str, limit_kw: float, start_hours: float, end_hours: float, export_limit_kw: float = 12
+    ) -> None:
+        limits = {"importLimitKw": limit_kw, "exportLimitKw": export_limit_kw}
         period = {"start": format_time(start_hours), "end": format_time(end_hours)}
-        self.call_api(f"/v1/markets/{market_id}/limits", {"importLimitKw": limit_kw, "exportLimitKw": 12} | period)
+        self.call_api(f"/v1/markets/{market_id}/limits", limits | period)
 
 
 def run_market(cluster: Cluster) -> None:
@@ -133,6 +137,29 @@ def run_market(cluster: Cluster) -> None:
     cluster.set_limit("north-1", 1, 51, 53)
     cluster.send_command("north-1-home-0-battery", {"action": "cancel", "orderId": "evening"})
     cluster.wait_until(26)
+
+
+def add_overloads(cluster: Cluster) -> None:
+    """Adds fixed-power orders above a limit, and derates the feeder below its base load while a buy relies on a sell."""
+
+    def place_order(device_id: str, side: str, power_kw: float, min_power_kw: float, hours: float) -> None:
+        period = {"earliestStart": format_time(hours), "deadline": format_time(hours + 0.5)}
+        terms = {"side": side, "energyKwh": power_kw / 2, "maxPowerKw": power_kw, "minPowerKw": min_power_kw}
+        cluster.send_command(
+            device_id, terms | period | {"action": "place", "orderId": f"overload-{hours}", "serviceLevel": "gold"}
+        )
+
+    cluster.set_limit("south-1", 3, 56, 56.5, export_limit_kw=1)
+    time.sleep(2)
+    for index in range(2):
+        place_order(f"south-1-home-{index}-battery", "sell", 5, 5, 56)
+    for index in range(2):
+        place_order(f"south-1-home-{index}-ev", "buy", 4, 4, 56)
+    place_order("south-1-home-2-battery", "sell", 5, 0, 58)
+    place_order("south-1-home-2-ev", "buy", 5, 0, 58)
+    time.sleep(4)
+    cluster.set_limit("south-1", 1, 58, 58.5)
+    time.sleep(4)
 
 
 def write_expected_answers(cluster: Cluster, directory: Path) -> None:
@@ -166,7 +193,7 @@ def copy_cluster(cluster: Cluster, directory: Path) -> None:
     (directory / "cluster.json").write_text(json.dumps(cluster_file))
 
 
-def write_fixture(cluster: Cluster, clock_speed: int, directory: Path) -> None:
+def write_fixture(cluster: Cluster, clock_speed: int, has_overloads: bool, directory: Path) -> None:
     (directory / "expected").mkdir(parents=True)
     write_scenario(Path("scenario"))
     start = ["start", "--data-directory=cluster", "--jvm-option=-Xms128m"]
@@ -174,6 +201,8 @@ def write_fixture(cluster: Cluster, clock_speed: int, directory: Path) -> None:
     token = cluster.call_api("/v1/tokens", {"name": "north", "role": "aggregator", "deviceIdPrefixes": ["north-"]})
     (directory / "expected/token.json").write_text(token)
     run_market(cluster)
+    if has_overloads:
+        add_overloads(cluster)
     cluster.run_command("pause")
     write_expected_answers(cluster, directory / "expected")
     cluster.run_command("backup", "--output-directory", str(directory / "backup"))
@@ -181,7 +210,7 @@ def write_fixture(cluster: Cluster, clock_speed: int, directory: Path) -> None:
     copy_cluster(cluster, directory / "paused")
 
     cluster.run_command(*start)
-    cluster.place_orders("late", 56, 57)
+    cluster.place_orders("late", 54, 55)
     for node in cluster.read_cluster_file()["nodes"]:
         os.kill(node["pid"], signal.SIGKILL)
     time.sleep(2)
@@ -193,13 +222,14 @@ def main() -> None:
     parser.add_argument("program", type=Path)
     parser.add_argument("output_file", type=Path)
     parser.add_argument("--clock-speed", type=int, default=240, help="also applies after the upgrade")
+    parser.add_argument("--overloads", action="store_true")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.program.resolve())
     output_file = arguments.output_file.resolve()
     with tempfile.TemporaryDirectory() as work_directory:
         os.chdir(work_directory)
         try:
-            write_fixture(cluster, arguments.clock_speed, Path("fixture"))
+            write_fixture(cluster, arguments.clock_speed, arguments.overloads, Path("fixture"))
         finally:
             cluster.run_command("stop", "--data-directory=cluster")
         shutil.move(shutil.make_archive("fixture", "xztar", "fixture"), output_file)
