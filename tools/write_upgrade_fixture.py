@@ -140,7 +140,7 @@ def run_market(cluster: Cluster) -> None:
 
 
 def add_overloads(cluster: Cluster) -> None:
-    """Adds fixed-power orders above a limit, and derates the feeder below its base load while a buy relies on a sell."""
+    """Adds fixed-power orders above a limit, and a derating below base load while a buy relies on a sell."""
 
     def place_order(device_id: str, side: str, power_kw: float, min_power_kw: float, hours: float) -> None:
         period = {"earliestStart": format_time(hours), "deadline": format_time(hours + 0.5)}
