@@ -5,7 +5,7 @@
 
   <groupId>org.gridmarket</groupId>
   <artifactId>gridmarket</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A continuous electricity market that allocates flexible demand within network limits.</description>
 
@@ -214,6 +214,17 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+          <executions>
+            <execution>
+              <id>default-testCompile</id>
+              <configuration>
+                <compileSourceRoots>
+                  <compileSourceRoot>${project.build.testSourceDirectory}</compileSourceRoot>
+                  <compileSourceRoot>${maven.multiModuleProjectDirectory}/src/test/java</compileSourceRoot>
+                </compileSourceRoots>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
