@@ -117,6 +117,9 @@ final class NetworkFile {
                         row.getKilo("import_limit_kw", 0, Limits.MAX_NODE_WATTS),
                         row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS)));
         parentLocations.put(id, row.describeField("parent_id"));
+        if (nodesById.size() == 1) {
+            row.checkColumnName(MARGIN_COLUMN, "margin");
+        }
         if (!row.isEmpty(MARGIN_COLUMN)) {
             marginsById.put(id, row.getKilo(MARGIN_COLUMN, 0, Limits.MAX_NODE_WATTS));
         }

@@ -86,6 +86,28 @@ class ScenarioDirectoryTest {
     }
 
     @Test
+    void readsFileWithAnotherWordSeparatorAndIgnoresCompanionFiles() {
+        writeFile(directory, "base-load.csv", "node_id,start,load_kw\nf1,2027-01-12T18:00:00Z,8\n");
+        writeFile(directory, "._base-load.csv", "");
+        writeFile(directory, "base-load.csv~", "");
+
+        assertThat(Scenario.open(directory).getBaseLoad("f1"))
+                .map(BaseLoad::watts)
+                .containsExactly(8000L);
+    }
+
+    @Test
+    void rejectsMarginColumnWithoutItsUnit() {
+        writeFile(
+                directory,
+                "network.csv",
+                "node_id,parent_id,kind,import_limit_kw,export_limit_kw,Margin\ng,,gsp,10,10,8\n");
+
+        assertThatThrownBy(() -> Scenario.open(directory))
+                .hasMessageContaining("network.csv, row 1: the column 'margin' is unknown; rename it to margin_kw");
+    }
+
+    @Test
     void keepsMinimumPowersThroughARewrite() {
         writeFile(directory, "devices.csv", """
                 device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power_kw

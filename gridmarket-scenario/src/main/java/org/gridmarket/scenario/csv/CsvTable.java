@@ -121,6 +121,19 @@ public final class CsvTable implements AutoCloseable {
         return getText(column).isEmpty();
     }
 
+    /** Throws if the header lacks the optional {@code column}, but has another whose name contains {@code stem}. */
+    public void checkColumnName(String column, String stem) {
+        if (header.findColumn(column) >= 0) {
+            return;
+        }
+        for (String name : header.names()) {
+            if (name.contains(stem)) {
+                throw new InvalidInputException(header.file() + ", row " + header.lineNumber() + ": the column '" + name
+                        + "' is unknown; rename it to " + column + ", or add that column");
+            }
+        }
+    }
+
     /** Returns the field without surrounding whitespace. */
     public String getText(String column) {
         Integer index = columnIndexes.get(column);

@@ -23,6 +23,7 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
+import org.gridmarket.scenario.OperationCoalescer;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
 
@@ -102,11 +103,15 @@ public final class ScenarioLoader {
         sender.finishBatches();
     }
 
-    private List<Operation.OnMarket> listKnownOperations(long nowMillis) {
-        return scenario.getTimedOperations().stream()
+    /** Returns the supply and limits in force at {@code nowMillis}, without the values that they superseded. */
+    List<Operation.OnMarket> listKnownOperations(long nowMillis) {
+        OperationCoalescer coalescer = new OperationCoalescer();
+        scenario.getTimedOperations().stream()
                 .filter(entry -> entry.timeMillis() <= nowMillis)
                 .map(TimedOperation::operation)
-                .toList();
+                .forEach(coalescer::addOperation);
+        return coalescer.listOperations(
+                nowMillis - nowMillis % scenario.getParameters().getSlotMillis());
     }
 
     /** Returns whether any market of {@code scenario} has an open slot at {@code nowMillis}. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.scenario.OperationCoalescer;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
 

@@ -7,6 +7,7 @@ import org.gridmarket.core.market.Operation.PublishSupply;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.scenario.OperationCoalescer;
 import org.junit.jupiter.api.Test;
 
 class OperationCoalescerTest {

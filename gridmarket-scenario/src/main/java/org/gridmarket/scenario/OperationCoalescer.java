@@ -1,4 +1,4 @@
-package org.gridmarket.simulation.fleet;
+package org.gridmarket.scenario;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -18,12 +18,12 @@ import org.gridmarket.core.pricing.SlotSupply;
  * Reduces supply publications and limit events to their net effect. Overdue operations must not be sent one by one: a
  * market that already has the later one would trade, or curtail, on the superseded one in between.
  */
-final class OperationCoalescer {
+public final class OperationCoalescer {
     private final Map<String, NavigableMap<Long, SlotSupply>> supplyByRootId = new LinkedHashMap<>();
     private final Map<String, RangeMap<Long, SetLimit>> limitsByNodeId = new LinkedHashMap<>();
 
     /** Adds an operation, which supersedes the earlier ones where they overlap. */
-    void addOperation(Operation operation) {
+    public void addOperation(Operation operation) {
         if (operation instanceof PublishSupply publication) {
             Map<Long, SlotSupply> slots = supplyByRootId.computeIfAbsent(publication.marketId(), id -> new TreeMap<>());
             publication.slots().forEach(slot -> slots.put(slot.startMillis(), slot));
@@ -35,7 +35,7 @@ final class OperationCoalescer {
     }
 
     /** Returns operations that do not overlap, limits first, without those that end by {@code slotStartMillis}. */
-    List<Operation.OnMarket> listOperations(long slotStartMillis) {
+    public List<Operation.OnMarket> listOperations(long slotStartMillis) {
         List<Operation.OnMarket> operations = new ArrayList<>();
         limitsByNodeId.forEach((nodeId, limits) -> limits.asMapOfRanges().forEach((range, limit) -> {
             if (range.upperEndpoint() > slotStartMillis) {
