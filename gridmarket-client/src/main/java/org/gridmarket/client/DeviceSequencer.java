@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.gridmarket.core.order.Command;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the commands whose feeder or sequence must first be looked up. Each device has one such command in flight and
  * the others wait in order, so a command that consumes no sequence never leaves a gap for its successors.
+ *
+ * <p>Sequences are not cached. Another writer may have used a cached one for an equal command, and the market would then
+ * answer with that old decision.
  */
 final class DeviceSequencer {
-    private static final long UNKNOWN_SEQUENCE = 0;
 
     /** How often a command takes a new sequence because another writer has used the device's. */
     private static final int MAX_RENUMBERINGS = 8;
@@ -36,7 +37,6 @@ final class DeviceSequencer {
     private final Connections connections;
     private final DeviceLocator locator;
     private final CommandRouter router;
-    private final Map<String, Long> nextSequencesByDeviceId = new ConcurrentHashMap<>();
 
     /** Has an entry, possibly empty, for each device with a command in flight. */
     private final Map<String, Queue<Submission>> waitingByDeviceId = new HashMap<>();
@@ -62,19 +62,17 @@ final class DeviceSequencer {
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles the failure.
     private void start(Submission submission, int renumberings) {
         String deviceId = submission.command().deviceId();
-        long sequence = submission.numbered()
-                ? submission.command().sequence()
-                : nextSequencesByDeviceId.getOrDefault(deviceId, UNKNOWN_SEQUENCE);
+        long sequence = submission.command().sequence();
         if (submission.deadlineNanos() - System.nanoTime() <= 0) {
             finish(
                     submission,
                     new CommandResult.Failed(new ClientException(
                             ClientException.Kind.UNAVAILABLE,
                             "the command timed out behind earlier commands of device '" + deviceId + "'")));
-        } else if (sequence != UNKNOWN_SEQUENCE && submission.feederId() != null) {
+        } else if (submission.numbered() && submission.feederId() != null) {
             send(submission, submission.feederId(), sequence, renumberings);
         } else {
-            CompletableFuture<Void> sent = sequence == UNKNOWN_SEQUENCE
+            CompletableFuture<Void> sent = !submission.numbered()
                     ? locator.locate(router.getToken(), deviceId, submission.feederId())
                             .thenAccept(device ->
                                     send(submission, device.getFeederId(), device.getNextSequence(), renumberings))
@@ -93,11 +91,6 @@ final class DeviceSequencer {
         Command command = new Command(
                 draft.deviceId(), sequence, draft.action(), draft.orderId(), draft.terms(), draft.quoteVersion());
         router.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
-            if (result instanceof CommandResult.Decided && !submission.numbered()) {
-                nextSequencesByDeviceId.put(command.deviceId(), sequence + 1);
-            } else {
-                nextSequencesByDeviceId.remove(command.deviceId());
-            }
             boolean wrongSequence =
                     result instanceof CommandResult.Gap || result instanceof CommandResult.PayloadConflict;
             if (wrongSequence && !submission.numbered() && renumberings < MAX_RENUMBERINGS) {

@@ -1,9 +1,13 @@
 package org.gridmarket.client;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * has moved, its events from the old shard come before those from the new one.
  */
 public final class EventSubscription extends Subscription {
+    private static final String CLOSED_MESSAGE = "the subscription is closed";
+
     private record Waiter(Map<Integer, Long> positionsByShardId, CompletableFuture<Void> future) {}
 
     private final boolean fromStart;
@@ -41,7 +47,8 @@ public final class EventSubscription extends Subscription {
     /** The last move that each shard has reached as a destination. The shard pauses until the source has caught up. */
     private final Map<Integer, MarketMove> arrivalsByShardId = new ConcurrentHashMap<>();
 
-    private volatile Set<Integer> initialShardIds = Set.of();
+    /** The shards that existed when a subscription from the present began. Any other is read from its start. */
+    private final CompletableFuture<Set<Integer>> initialShardIds = new CompletableFuture<>();
 
     @SuppressWarnings("FutureReturnValueIgnored") // The waiters receive the failure.
     EventSubscription(
@@ -56,6 +63,9 @@ public final class EventSubscription extends Subscription {
         this.scope = scope;
         this.batchListener = batchListener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
+        if (fromStart) {
+            initialShardIds.complete(Set.of());
+        }
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
     }
 
@@ -64,17 +74,45 @@ public final class EventSubscription extends Subscription {
         return Map.copyOf(positionsByShardId);
     }
 
-    /** Returns {@link #getPositions} as text, for {@link EventSelection#fromCursor}, the gateway stream or HTTP. */
+    /**
+     * Returns {@link #getPositions} as text, for {@link EventSelection#fromCursor}, the gateway stream or HTTP. Those refuse
+     * a result from before {@link #awaitStart} as {@code EXPIRED}.
+     */
     public String getCursor() {
-        return formatCursor(getPositions());
+        return Objects.requireNonNullElse(formatCursor(getPositions()), EventSelection.INCOMPLETE_CURSOR);
     }
 
-    /** Returns the cursor of positions that this subscription has started from or delivered. */
-    public String formatCursor(Map<Integer, Long> positions) {
-        // Once every shard has a position, any other shard is new, and is read from its start.
-        return EventSelection.formatCursor(
-                positions,
-                fromStart || (!initialShardIds.isEmpty() && positions.keySet().containsAll(initialShardIds)));
+    /** Returns the cursor of positions that this subscription has started from or delivered, or null if they lack a shard. */
+    public @Nullable String formatCursor(Map<Integer, Long> positions) {
+        return hasInitialShards(positions) ? EventSelection.formatCursor(positions, true) : null;
+    }
+
+    /** Returns the {@code event_cursor} with which a gateway continues this subscription. */
+    String formatGatewayCursor() {
+        Map<Integer, Long> positions = getPositions();
+        return EventSelection.formatCursor(positions, hasInitialShards(positions));
+    }
+
+    private boolean hasInitialShards(Map<Integer, Long> positions) {
+        return initialShardIds.isDone() && positions.keySet().containsAll(initialShardIds.join());
+    }
+
+    /** Completes once every shard has a position, so that no later event is skipped. Fails if the subscription ends first. */
+    public CompletableFuture<Void> awaitStart() {
+        return CompletableFuture.anyOf(initialShardIds, getCompletion()).thenCompose(first -> {
+            Preconditions.checkState(initialShardIds.isDone(), CLOSED_MESSAGE);
+            return awaitPositions(Maps.toMap(initialShardIds.join(), shardId -> 0L));
+        });
+    }
+
+    boolean needsInitialShards() {
+        return !initialShardIds.isDone();
+    }
+
+    /** @param table a table that was refreshed after the subscription began */
+    synchronized void setInitialShards(RoutingTable table) {
+        initialShardIds.complete(
+                Sets.union(table.shards().keySet(), knownShardIds).immutableCopy());
     }
 
     /** Completes once {@link #getPositions} has reached all of {@code positions}. Fails if the subscription ends first. */
@@ -86,14 +124,13 @@ public final class EventSubscription extends Subscription {
     }
 
     @Override
-    Set<Integer> assignShards(RoutingTable table) {
+    synchronized Set<Integer> assignShards(RoutingTable table) {
         Set<Integer> newShardIds = new HashSet<>(table.shards().keySet());
         newShardIds.removeAll(knownShardIds);
-        if (knownShardIds.isEmpty()) {
-            initialShardIds = Set.copyOf(newShardIds);
-        } else {
+        if (!fromStart && initialShardIds.isDone()) {
             // A shard that is newer than the subscription has no earlier events.
-            newShardIds.forEach(shardId -> positionsByShardId.putIfAbsent(shardId, 0L));
+            Sets.difference(newShardIds, initialShardIds.join())
+                    .forEach(shardId -> positionsByShardId.putIfAbsent(shardId, 0L));
         }
         knownShardIds.addAll(newShardIds);
         newShardIds.stream().filter(wholeShards::test).forEach(selectedShardIds::add);
@@ -213,9 +250,8 @@ public final class EventSubscription extends Subscription {
             } else if (getCompletion().isDone()) {
                 waiter.future()
                         .completeExceptionally(getCompletion()
-                                .handle((done, failure) -> failure != null
-                                        ? failure
-                                        : new IllegalStateException("the subscription is closed"))
+                                .handle((done, failure) ->
+                                        failure != null ? failure : new IllegalStateException(CLOSED_MESSAGE))
                                 .join());
             }
             return waiter.future().isDone();

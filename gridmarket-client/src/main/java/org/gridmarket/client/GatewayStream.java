@@ -364,7 +364,7 @@ final class GatewayStream implements CommandPath {
 
         void sendCursor(EventSubscription events) {
             grpcCall.sendMessage(GatewayRequest.newBuilder()
-                    .setEventCursor(events.getCursor())
+                    .setEventCursor(events.formatGatewayCursor())
                     .build());
         }
 

@@ -75,7 +75,7 @@ public final class GridClient implements AutoCloseable {
         return new GridClient(routing, locator, sessions, token, () -> origin, feedScope, false);
     }
 
-    /** Submits {@code request} with the device's next sequence, which the client looks up once and then counts. */
+    /** Submits {@code request} with the device's next sequence, which the client looks up for each command. */
     public CompletableFuture<CommandResult> submitNext(CommandRequest request) {
         return submitNext(request, null);
     }

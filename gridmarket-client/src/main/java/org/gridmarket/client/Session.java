@@ -1,6 +1,7 @@
 package org.gridmarket.client;
 
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,6 +72,7 @@ final class Session {
         subscriptions.add(subscription);
         routing.resolve(router.getToken(), subscription.getMarketIds())
                 .thenAccept(table -> attach(subscription, table))
+                .thenCompose(attached -> resolveInitialShards(subscription))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
                         subscription.fail(failure);
@@ -116,6 +118,13 @@ final class Session {
         subscriptions.forEach(subscription -> subscription.fail(ClientException.createClosed()));
         router.close();
         subscriptionStreams.forEach(StreamGroup::close);
+    }
+
+    /** The cached table may lack a shard whose earlier events a subscription from the present must not deliver. */
+    private CompletableFuture<Void> resolveInitialShards(Subscription subscription) {
+        return subscription instanceof EventSubscription events && events.needsInitialShards()
+                ? routing.refresh(router.getToken()).thenAccept(events::setInitialShards)
+                : CompletableFuture.allOf();
     }
 
     private void attach(Subscription subscription, RoutingTable table) {

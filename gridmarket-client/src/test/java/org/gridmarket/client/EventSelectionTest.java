@@ -7,10 +7,25 @@ import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EventSelectionTest {
+    @Test
+    void refusesACursorFromThePresentWithSomePositions() {
+        assertThatThrownBy(() -> EventSelection.fromCursor("now-1.5"))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        exception -> assertThat(exception.getKind()).isEqualTo(ClientException.Kind.EXPIRED));
+    }
+
+    @Test
+    void refusesALongCursorBeforeParsingIt() {
+        assertThatThrownBy(() -> EventSelection.fromCursor("start" + "-1.0".repeat(70_000)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("cursor length");
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

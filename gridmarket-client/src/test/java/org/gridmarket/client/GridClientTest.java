@@ -205,6 +205,49 @@ class GridClientTest {
         assertThat(sequences).containsExactly(2L, 3L);
     }
 
+    @Test
+    void executesACommandThatEqualsAnEarlierOneOfAnotherWriter() {
+        awaitDecision(client.submitNext(CommandRequest.cancel("d1", "o1")));
+        sendCommands(2, 3).forEach(GridClientTest::awaitDecision);
+
+        CommandResult.Decided decision = awaitDecision(client.submitNext(CommandRequest.cancel("d1", "o2")));
+
+        assertThat(decision.event().getSequence()).isEqualTo(4);
+    }
+
+    @Test
+    void refusesToResumeWithoutThePositionOfASilentShard() {
+        replaceClient(cluster.createOptions().withPath(ClientOptions.Path.DIRECT));
+        cluster.addedShardIds.add(2);
+        cluster.silentShardIds.add(2);
+        EventSubscription events = client.subscribeEvents(EventSelection.FROM_NOW, (shardId, event) -> {});
+        events.awaitPositions(Map.of(ScriptedCluster.SHARD_ID, 0L)).join();
+
+        assertThatThrownBy(() -> EventSelection.fromCursor(events.getCursor()))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        exception -> assertThat(exception.getKind()).isEqualTo(Kind.EXPIRED));
+        assertThat(events.formatCursor(events.getPositions())).isNull();
+        assertThat(events.awaitStart()).isNotDone();
+    }
+
+    @Test
+    void deliversNoPastEventOfAShardThatTheCachedTableLacks() {
+        replaceClient(cluster.createOptions().withPath(ClientOptions.Path.DIRECT));
+        awaitDecision(client.submit(createCommand(1)));
+        cluster.addedShardIds.add(2);
+        List<Long> sequences = new CopyOnWriteArrayList<>();
+
+        EventSubscription events =
+                client.subscribeEvents(EventSelection.FROM_NOW, (shardId, event) -> sequences.add(event.getSequence()));
+        events.awaitPositions(Map.of(2, 1L)).join();
+        events.awaitStart().join();
+
+        assertThat(sequences).isEmpty();
+        assertThat(EventSelection.fromCursor(events.getCursor()).positionsByShardId())
+                .containsOnlyKeys(1, 2);
+    }
+
     private void replaceClient(ClientOptions options) {
         client.close();
         client = GridClient.create(options);

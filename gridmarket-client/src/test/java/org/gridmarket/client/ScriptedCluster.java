@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.gridmarket.core.market.CommandOutcome;
@@ -48,6 +50,7 @@ import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.Overloaded;
 import org.gridmarket.protocol.v1.RoutingServiceGrpc;
 import org.gridmarket.protocol.v1.SubmitBatch;
+import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
@@ -78,6 +81,12 @@ final class ScriptedCluster implements AutoCloseable {
 
     /** The steps for the next batches. After them, every batch is answered. */
     final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+
+    /** Further shards in the routing table. Each serves the history of the first. */
+    final Set<Integer> addedShardIds = ConcurrentHashMap.newKeySet();
+
+    /** The shards that answer no subscription. */
+    final Set<Integer> silentShardIds = ConcurrentHashMap.newKeySet();
 
     private final List<Server> servers = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
@@ -204,16 +213,19 @@ final class ScriptedCluster implements AutoCloseable {
         @Override
         public void getRoutingTable(GetRoutingTableRequest request, StreamObserver<GetRoutingTableResponse> observer) {
             GetRoutingTableResponse.Builder table =
-                    GetRoutingTableResponse.newBuilder().setVersion(1);
+                    GetRoutingTableResponse.newBuilder().setVersion(1L + addedShardIds.size());
             table.addNodesBuilder().setNodeId("n0").setGrpcAddress(getAddress(0));
             table.addNodesBuilder().setNodeId("n1").setGrpcAddress(getAddress(1));
             table.addShardsBuilder().setShardId(SHARD_ID).addAllReplicaNodeIds(List.of("n0", "n1"));
+            addedShardIds.forEach(
+                    id -> table.addShards(table.getShards(0).toBuilder().setShardId(id)));
             table.addMarketsBuilder()
                     .setMarketId(FEEDER_ID)
                     .setKind(OperationProto.NodeKind.NODE_KIND_FEEDER)
                     .setShardId(SHARD_ID);
             if (request.getLatest()) {
-                table.setVersion(2).addMarkets(table.getMarkets(0).toBuilder().setMarketId(UNCACHED_FEEDER_ID));
+                table.setVersion(table.getVersion() + 1)
+                        .addMarkets(table.getMarkets(0).toBuilder().setMarketId(UNCACHED_FEEDER_ID));
             }
             sendResponse(observer, table.build());
         }
@@ -278,13 +290,17 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public void onNext(TradeRequest request) {
+            if (silentShardIds.contains(request.getOpen().getShardId())) {
+                return;
+            }
             synchronized (ScriptedCluster.this) {
                 if (nodeIndex == leaderIndex && request.hasBatch()) {
                     runStep(Objects.requireNonNullElse(steps.poll(), Step.ANSWER), request.getBatch());
                 } else if (nodeIndex == leaderIndex && request.getOpen().hasEvents()) {
                     subscribed = true;
+                    SubscribeEvents events = request.getOpen().getEvents();
                     sendItem(TradeItem.newBuilder()
-                            .setEvents(readHistory(request.getOpen().getEvents().getFromPosition())
+                            .setEvents(readHistory(events.hasFromPosition() ? events.getFromPosition() : history.size())
                                     .setWatermark(history.size())));
                 }
                 if (nodeIndex != leaderIndex && nodeIndex != pausedIndex) {

@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.api;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,8 +25,11 @@ final class FleetEventRoutes {
     private static final int MAX_STREAMS_PER_TOKEN = 16;
     private static final int MAX_STREAMS_PER_ROLE = 256;
 
-    /** After this long the stream starts without the shards that have no leader. */
+    /** After this long a stream from a cursor starts without the shards that have no leader. */
     private static final long OPENING_TIMEOUT_MILLIS = 3000;
+
+    /** After this long a stream from the present is refused, because it has no position for some shard. */
+    private static final long POSITION_TIMEOUT_MILLIS = 8000;
 
     private final CallerCounter streamCounts = new CallerCounter(MAX_STREAMS_PER_TOKEN, MAX_STREAMS_PER_ROLE);
 
@@ -79,13 +83,21 @@ final class FleetEventRoutes {
                 answered.complete(null);
             }
         });
-        return CompletableFuture.anyOf(answered, probe.getCompletion())
-                .completeOnTimeout(null, OPENING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        return CompletableFuture.anyOf(selection.fromStart() ? answered : probe.awaitStart(), probe.getCompletion())
+                .completeOnTimeout(
+                        null,
+                        selection.fromStart() ? OPENING_TIMEOUT_MILLIS : POSITION_TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS)
                 .thenApplyAsync(checked -> {
                     probe.close();
                     Map<Integer, Long> positions = new HashMap<>(selection.fromStart() ? Map.of() : firstPositions);
                     positions.putAll(selection.positionsByShardId());
-                    return EventSelection.fromCursor(probe.formatCursor(positions));
+                    String cursor = probe.formatCursor(positions);
+                    if (cursor == null) {
+                        throw HttpException.unavailable("a stream from 'now' needs every shard's position, and shards "
+                                + Sets.difference(shardIds, positions.keySet()) + " did not answer");
+                    }
+                    return EventSelection.fromCursor(cursor);
                 });
     }
 }

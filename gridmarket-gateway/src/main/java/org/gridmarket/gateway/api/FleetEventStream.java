@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +100,7 @@ final class FleetEventStream implements Response.StreamedBody {
         if (batches.isEmpty()) {
             readable = new CompletableFuture<>();
         }
-        return new Message(events, feed.formatCursor(sentPositions));
+        return new Message(events, Objects.requireNonNull(feed.formatCursor(sentPositions)));
     }
 
     /** A message without events keeps the connection open, and the client's cursor within the retention. */

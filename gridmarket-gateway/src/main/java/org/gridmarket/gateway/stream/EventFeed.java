@@ -9,6 +9,7 @@ import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.DecodedEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subscription to all of a token's events that a relay can pause for a slow reader. A pause closes the subscription, so
@@ -37,13 +38,13 @@ public final class EventFeed {
         run = new Run(selection);
     }
 
-    /** Returns the cursor after the events that the listener has received. */
-    public String formatCursor() {
+    /** Returns the cursor after the events that the listener has received, or null until every shard has a position. */
+    public @Nullable String formatCursor() {
         return formatCursor(positionsByShardId);
     }
 
-    /** Returns the cursor of positions that the feed has started from or delivered. */
-    public String formatCursor(Map<Integer, Long> positions) {
+    /** Returns the cursor of positions that the feed has started from or delivered, or null if they lack a shard. */
+    public @Nullable String formatCursor(Map<Integer, Long> positions) {
         return run.subscription.formatCursor(positions);
     }
 
@@ -54,7 +55,7 @@ public final class EventFeed {
 
     public void resume() {
         if (run.paused) {
-            run = new Run(EventSelection.fromCursor(formatCursor()));
+            run = new Run(new EventSelection(positionsByShardId, /* fromStart= */ formatCursor() != null, List.of()));
         }
     }
 

@@ -205,7 +205,7 @@ final class ResponseSender {
                     .setShardSilenceMillis(
                             Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {
-                builder.setEventCursor(feed.formatCursor());
+                builder.setEventCursor(Objects.requireNonNullElse(feed.formatCursor(), ""));
             }
         });
         idealSendNanos = 0;
