@@ -47,6 +47,16 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void amendedDeadlineFollowsTheStartOfTheOrder() {
+        runCommand(
+                0,
+                "order place ev-2 late --energy-kwh 1 --limit-price-per-mwh 1 --earliest-start 2030-01-16T20:00:00Z --deadline 23:00");
+        runCommand(0, "order amend ev-2 late --deadline 22:00");
+        assertThat(runCommand(0, "explain ev-2 late")).containsPattern("order.deadline +2030-01-16T22:00:00Z");
+        runCommand(0, "order cancel ev-2 late");
+    }
+
+    @Test
     void tradesAndExports() throws InterruptedException {
         assertThat(runCommand(0, "quote north-1")).containsPattern("2030-01-15T17:30:00Z +132.00");
         assertThat(runCommand(0, "order place ev-1 a/b --energy-kwh 30 --deadline 7:00"))

@@ -87,7 +87,9 @@ public final class OrderCommand {
 
         /** Returns {@code defaults} with the given options applied. */
         Map<String, Object> override(Map<String, Object> defaults, ApiClient api) {
-            String start = Times.expand(earliestStart, api);
+            String start = earliestStart == null && defaults.get("earliestStart") instanceof JsonNode orderStart
+                    ? orderStart.textValue()
+                    : Times.expand(earliestStart, api);
             Map<String, Object> fields = new LinkedHashMap<>(defaults);
             fields.putAll(ApiClient.collectFields(
                     "earliestStart", start, "deadline", Times.expandAfter(deadline, start, api)));

@@ -115,6 +115,10 @@ final class CommandRoutes {
      */
     private static CompletableFuture<CommandResult> amendOnSameSide(GridClient client, Command buy, Command sell) {
         return client.getQueries().getDevice(buy.deviceId()).thenCompose(device -> {
+            if (device.nextSequence() < buy.sequence()) {
+                // The order's placement may still be in flight, so its side is unknown.
+                return CompletableFuture.completedFuture(new CommandResult.Gap(device.nextSequence()));
+            }
             boolean isSell = device.orders().stream()
                     .anyMatch(order -> order.orderId().equals(buy.orderId())
                             && order.terms().side() == Side.SELL);

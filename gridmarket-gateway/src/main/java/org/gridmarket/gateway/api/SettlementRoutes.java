@@ -11,6 +11,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
@@ -121,6 +122,9 @@ final class SettlementRoutes {
                 text.append(isCsv ? CSV_HEADER : "{\"rows\":[");
             }
             for (SettlementRow row : settlement.rows()) {
+                if (row.money().equals(Money.ZERO)) {
+                    continue;
+                }
                 text.append(isCsv ? Row.of(row).formatCsv() : (rowCount == 0 ? "" : ",") + Json.encode(Row.of(row)));
                 rowCount++;
             }

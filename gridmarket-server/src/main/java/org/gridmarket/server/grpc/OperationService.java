@@ -83,8 +83,10 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             Map<String, String> feederIdsByDeviceId) {
         OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
         for (OperationProto.Operation operation : operations) {
+            // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
             Optional<String> duplicateId = streamEnrolledIds(operation)
                     .filter(feederIdsByDeviceId::containsKey)
+                    .filter(id -> !operation.getMarketId().equals(feederIdsByDeviceId.get(id)))
                     .findFirst();
             if (duplicateId.isPresent()) {
                 String error = "device '" + duplicateId.get() + "' is already enrolled on feeder '"

@@ -1,0 +1,8 @@
+# HTTP settlement had all-zero rows
+
+- **Found by** an independent check of recorded histories.
+- **Symptom.** The export had rows that `replay` omits.
+- **Cause.** The postings of several shards can cancel out. Only `SettlementWriter` dropped such sums.
+- **Fix.** The HTTP export drops them too.
+- **Test.** None. The cause is from reading the code, and was not reproduced.
+- **Cost.** None.
