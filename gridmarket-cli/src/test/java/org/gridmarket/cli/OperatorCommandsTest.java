@@ -94,6 +94,24 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void repeatedLoadRejectsMarginAboveTheClusters(@TempDir Path scenario) throws Exception {
+        Path example = EXAMPLES_DIRECTORY.resolve("small-network");
+        Files.copy(example.resolve("devices.csv"), scenario.resolve("devices.csv"));
+        Files.writeString(scenario.resolve("supply.csv"), "published_at,gsp_id,start,price_per_mwh,quantity_kw\n");
+        Files.writeString(
+                scenario.resolve("network.csv"),
+                Files.readString(example.resolve("network.csv"))
+                        .replace("export_limit_kw", "export_limit_kw,margin_kw")
+                        .replaceFirst("(?m)^gsp,.*", "$0,0.001"));
+
+        TestCommandLine.runCommand(2, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);
+
+        runCommand(0, "margin gsp 0.001 --wait-seconds 60");
+        TestCommandLine.runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);
+        runCommand(0, "margin gsp 0 --wait-seconds 60");
+    }
+
+    @Test
     void operatesNetwork() {
         runCommand(0, "add-feeder south-2 --parent south --import-kw 50 --export-kw 50 --base-load 18:00=5");
         runCommand(0, "device enrol pump --feeder south-2 --home home-3 --kind heat_pump --max-import-kw 3");

@@ -12,6 +12,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Operations;
 import org.gridmarket.control.MarketDefinitions;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
@@ -87,6 +88,7 @@ public final class ScenarioLoader {
 
     /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. */
     public void publishForecasts(GridClient client) {
+        scenario.getNetwork().getNodes().forEach(node -> checkMargin(client, node.id()));
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         BatchSender sender = new BatchSender(client.getOperations());
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
@@ -101,6 +103,20 @@ public final class ScenarioLoader {
                 .filter(Operation.PublishSupply.class::isInstance)
                 .forEach(sender::addOperation);
         sender.finishBatches();
+    }
+
+    /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */
+    private void checkMargin(GridClient client, String nodeId) {
+        long fileWatts = scenario.getMarginWatts(nodeId);
+        if (fileWatts == 0) {
+            return;
+        }
+        long clusterWatts = Futures.await(client.getQueries().getMarket(nodeId)).marginWatts();
+        if (fileWatts > clusterWatts) {
+            throw new InvalidInputException("network.csv: margin_kw of node '" + nodeId + "' is " + fileWatts
+                    + " W, but the cluster has " + clusterWatts
+                    + " W; set it with 'gridmarket margin' or correct the file, then load again");
+        }
     }
 
     /** Returns the supply and limits in force at {@code nowMillis}, without the values that they superseded. */
