@@ -5,27 +5,37 @@ import java.util.function.ToLongFunction;
 import org.gridmarket.core.state.Codec;
 
 /**
- * A power of relief in one congested row. Lists of lots are sorted by {@code rowId}.
+ * A power of relief in one congested row. A request has at most one lot for each row.
  *
  * @param rowId see {@link org.gridmarket.core.time.Horizon#toRowId}
  * @param cost the price of both sides, negated in an export row
  * @param energyPrice the energy price at the congested market when it created the lot
+ * @param priority for one order's lot, its rank or its negated ask
+ * @param minWatts for one order's lot, the least part that the order can take
  */
-public record ReliefLot(long rowId, int cost, int energyPrice, long watts) {
+public record ReliefLot(long rowId, int cost, int energyPrice, long watts, int priority, int minWatts) {
     private static final ReliefLot BLANK = new ReliefLot(0, 0, 0, 0);
 
-    public ReliefLot withWatts(long newWatts) {
-        return new ReliefLot(rowId, cost, energyPrice, newWatts);
+    public ReliefLot(long rowId, int cost, int energyPrice, long watts) {
+        this(rowId, cost, energyPrice, watts, 0, 0);
     }
 
-    /** Returns the power of {@code rowId} in {@code lots}, or 0. */
+    public ReliefLot withWatts(long newWatts) {
+        return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts);
+    }
+
+    /** Returns the total power of {@code rowId} in {@code lots}. */
     public static long findWatts(List<ReliefLot> lots, long rowId) {
+        long watts = 0;
         for (ReliefLot lot : lots) {
-            if (lot.rowId == rowId) {
-                return lot.watts;
-            }
+            watts += lot.rowId == rowId ? lot.watts : 0;
         }
-        return 0;
+        return watts;
+    }
+
+    /** Returns {@code lots} with the total powers of their rows in {@code parts}. */
+    public static List<ReliefLot> sumParts(List<ReliefLot> lots, List<ReliefLot> parts) {
+        return mapWatts(lots, lot -> findWatts(parts, lot.rowId));
     }
 
     /** Returns {@code lots} with the powers that {@code computeWatts} gives, without those of 0 W or less. */
@@ -48,6 +58,8 @@ public record ReliefLot(long rowId, int cost, int energyPrice, long watts) {
                         codec.transfer(lot.rowId),
                         codec.transfer(lot.cost),
                         codec.transfer(lot.energyPrice),
-                        codec.transfer(lot.watts)));
+                        codec.transfer(lot.watts),
+                        codec.getVersion() > 2 ? codec.transfer(lot.priority) : 0,
+                        codec.getVersion() > 2 ? codec.transfer(lot.minWatts) : 0));
     }
 }

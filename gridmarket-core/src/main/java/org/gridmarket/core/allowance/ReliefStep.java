@@ -2,19 +2,32 @@ package org.gridmarket.core.allowance;
 
 /**
  * A step of a relief round. The names describe import congestion. Under export congestion, the orders that sell relief
- * buy energy, and the orders that buy relief sell energy.
+ * buy energy, and the orders that buy relief sell energy. Snapshots and messages store the ordinals.
  */
 public enum ReliefStep {
-    /** Finds how much the offers would sell, with no order's energy counted in two rows. It changes nothing. */
+    /** Lists what the offers would sell, cheapest first, with no order's energy counted in two rows. It locks nothing. */
     ASK,
-    /** Finds in the same way how much of that the queued orders would buy. */
+    /** Lists in the same way how much of that the queued orders would buy, highest rank first. */
     BID,
     /** Returns unsold allowance of the opposite row, which the sellers need. */
     RECALL,
-    /** Fills the offers, and returns the allowance that they free. */
+    /** Fills the reserved offers, and returns the allowance that they free. */
     SELL,
-    /** Fills the queued orders from the allowance that comes with the request, and returns the rest. */
+    /** Fills the reserved bids from the allowance that comes with the request, and returns the rest. */
     BUY,
-    /** Ends the round. Relief that no order bought stays firm, at the cost of the binding market's rent account. */
-    CLOSE
+    /** Ends the round and its locks. */
+    CLOSE,
+    /** Follows {@link #BID}. Recalls allowance for the sellers, and reserves and locks the offers that fit. */
+    LOCK_ASK,
+    /** Reserves and locks the bids that fit those offers. {@link #SELL} follows once both sides are equal. */
+    LOCK_BID;
+
+    public boolean isSellerStep() {
+        return this == ASK || this == LOCK_ASK || this == SELL;
+    }
+
+    /** Returns whether the step only plans fills. Its response has one lot for each order and row. */
+    public boolean isReserving() {
+        return this == ASK || this == BID || this == LOCK_ASK || this == LOCK_BID;
+    }
 }

@@ -80,6 +80,7 @@ public final class BookQueries {
         long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
         boolean deferred = orders.isQueued(order) && orders.getFilledWh(order) >= advanceLimitWh;
         SlotEvaluator evaluator = new SlotEvaluator(book);
+        book.readSchedule(order);
         evaluator.loadOrder(order, Command.NO_QUOTE, false);
         List<Explanation.Slot> slots = IntStream.range(book.getFirstSlot(order), book.getEndSlot(order))
                 .mapToObj(slot -> explainSlot(order, slot, evaluator.evaluateSlot(slot, deferred)))
@@ -101,8 +102,12 @@ public final class BookQueries {
         int bookedWatts = book.readSchedule(order)
                 .getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
         boolean binding = book.boundary.isOpen(row)
-                && (book.maker.getQuotedRent(row) > 0 || !book.offers.isOpenTo(row, orders.getLevel(order)));
-        boolean atMaxPower = book.boundary.isOpen(row) && bookedWatts >= book.workspace.homeBookings.getMaxWatts(slot);
+                && (book.maker.getQuotedRent(row) > 0
+                        || constraint == Explanation.Constraint.NO_HEADROOM
+                        || constraint == Explanation.Constraint.HOLDBACK);
+        int maxWatts = book.workspace.homeBookings.getMaxWatts(slot);
+        boolean atMaxPower =
+                book.boundary.isOpen(row) && (bookedWatts >= maxWatts || orders.isBelowMinimum(order, maxWatts));
         return new Explanation.Slot(
                 book.horizon.getStartMillis(slot),
                 bookedWatts,

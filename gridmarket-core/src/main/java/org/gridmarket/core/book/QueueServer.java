@@ -77,7 +77,8 @@ final class QueueServer {
         int[] unlimitedRows = filterRows(openRows, row -> !book.offers.isLimitedByAdvanceShare(row));
         IntPredicate canBook = order -> orders.isQueued(order)
                 && orders.getDirection(order) == direction
-                && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
+                && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows)
+                && !orders.getLockedHomes().get(orders.getHome(order));
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
         book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);

@@ -36,7 +36,6 @@ final class ReliefQuoter {
     private final Boundary boundary;
     private final Matcher matcher;
     private final ScanTimer timer;
-    private final UnpaidPremiums unpaidPremiums;
     /** By row, the demand above the feeder's own limit. */
     private final Table excessWatts;
 
@@ -53,11 +52,6 @@ final class ReliefQuoter {
         boundary = book.boundary;
         timer = new ScanTimer(horizon.getClock(), book.workspace.reliefBudget);
         excessWatts = new Table(horizon.getRowCount(), 1);
-        unpaidPremiums = new UnpaidPremiums(horizon);
-    }
-
-    UnpaidPremiums getUnpaidPremiums() {
-        return unpaidPremiums;
     }
 
     long getExcessWatts(int row) {
@@ -147,7 +141,7 @@ final class ReliefQuoter {
                         Long.MAX_VALUE);
                 if (watts > 0) {
                     long rowId = horizon.toRowId(row);
-                    int cost = Math.max(-orders.getMaxCost(order), getEnergyCost(row));
+                    int cost = getAskCost(order, row);
                     quotesByRowId.merge(rowId, ReliefQuote.ofAsk(rowId, cost, watts), ReliefQuote::mergeWith);
                 }
             }
@@ -161,10 +155,9 @@ final class ReliefQuoter {
             loadOrder(order);
             long neededWh = computeNeededWh(order, rows);
             int rank = neededWh > 0 ? ranker.computeRank(order) : 0;
-            boolean suspended = unpaidPremiums.isSuspended(orders.getHome(order));
             for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
                 long watts = computeWatts(order, row, getEnergyCost(row), neededWh, Long.MAX_VALUE);
-                if (watts > 0 && !(suspended && boundary.isAncestorBinding(row))) {
+                if (watts > 0) {
                     long rowId = horizon.toRowId(row);
                     quotesByRowId.merge(
                             rowId,
@@ -265,12 +258,17 @@ final class ReliefQuoter {
                 horizon.getSlotSeconds(), horizon.getEndSecond(Horizon.toSlot(row)) - horizon.getTradingSecond());
     }
 
+    /** Returns the cost at which {@code order} offers relief in the congested {@code row}. */
+    int getAskCost(int order, int row) {
+        return Math.max(-orders.getMaxCost(order), getEnergyCost(row));
+    }
+
     private int getEnergyCost(int row) {
         return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
     }
 
     /** Returns the highest cost of relief that the operator's caps allow. */
-    private int computeMaxCost(int row) {
+    int computeMaxCost(int row) {
         return getEnergyCost(row)
                 + RentCurve.capRent(boundary, row, horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
     }
@@ -286,6 +284,12 @@ final class ReliefQuoter {
         codec.transferBits(congestedRows);
         offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
         quotes = ReliefQuote.transferQuotes(codec, quotes);
-        unpaidPremiums.transfer(codec);
+        if (codec.getVersion() == 2) {
+            // Skips the suspended homes, and the home, row and power of each counted bid.
+            codec.transferMap(new TreeMap<Long, Long>(), 0L, unused -> codec.transfer(0L));
+            for (int count = 3 * codec.transfer(0); count > 0; count--) {
+                codec.transfer(0L);
+            }
+        }
     }
 }

@@ -2,23 +2,34 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.book.ReliefReservations.Reservation;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** Executes relief steps on a feeder's orders: sellers by ask, and buyers by rank. */
 final class ReliefTrader implements ReliefExecutor {
+    /** An order requests no power in a slot's last seconds, which must not begin between a sale and its purchase. */
+    private static final int MIN_SALE_SECONDS = 45;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -26,7 +37,7 @@ final class ReliefTrader implements ReliefExecutor {
     private final Trader trader;
     private final Matcher matcher;
     private final ReliefQuoter quoter;
-    private final UnpaidPremiums unpaidPremiums;
+    private final ReliefReservations reservations;
     private final Runnable requestCurves;
     /** Whether the open round has filled an order here. */
     private boolean hasTraded;
@@ -41,7 +52,7 @@ final class ReliefTrader implements ReliefExecutor {
         orders = book.orders;
         horizon = book.horizon;
         boundary = book.boundary;
-        unpaidPremiums = quoter.getUnpaidPremiums();
+        reservations = new ReliefReservations(book);
     }
 
     @Override
@@ -68,27 +79,44 @@ final class ReliefTrader implements ReliefExecutor {
     public void startStep(ReliefCall request) {}
 
     @Override
+    public boolean deferCommand(int device) {
+        return reservations.deferCommand(device);
+    }
+
+    @Override
+    public void expireLocks() {
+        reservations.expireLocks();
+    }
+
+    @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
-        if (request.step() == ReliefStep.BID || request.step() == ReliefStep.CLOSE) {
-            unpaidPremiums.clearRound();
-        }
         Execution execution = new Execution(request);
         switch (request.step()) {
+            case ASK -> execution.serveSellers();
             case BID -> execution.serveBuyers(true);
             case RECALL -> Arrays.fill(execution.remainingWatts, 0);
-            case ASK, SELL -> execution.serveSellers();
+            case LOCK_ASK, LOCK_BID -> execution.serveReservations();
+            case SELL -> {
+                if (reservations.canSell()) {
+                    execution.serveReservations();
+                }
+            }
             case BUY -> {
-                execution.serveBuyers(true);
-                // If the bids have changed since they were counted, any queued order is better than unsold relief.
+                execution.serveReservations();
+                // After a timeout or a curtailment, any queued order is better than unsold relief.
                 execution.serveBuyers(false);
-                execution.assignUnpaidPremiums();
             }
             case CLOSE -> {
+                reservations.releaseAll();
                 if (hasTraded) {
                     quoter.discardQuotes();
                 }
                 hasTraded = false;
             }
+        }
+        if (request.step().isReserving()) {
+            reservations.setReservations(execution.selling, execution.newReservations, request.leaseMillis());
+            return List.copyOf(execution.reservedLots);
         }
         return execution.listExecutedLots();
     }
@@ -96,13 +124,16 @@ final class ReliefTrader implements ReliefExecutor {
     /** One step's progress through its lots. */
     private final class Execution {
         private final ReliefCall request;
-        /** Whether the feeder runs the round itself. Both sides then trade in one input, and need no headroom. */
+        /** Whether the feeder runs the round itself. Both sides then fill their equal reservations in one input, so the position does not change. */
         private final boolean local;
 
         private final boolean selling;
-        /** A step that only counts takes one order of each device, because they share its rating. */
+        /** A step that reserves takes one order of each device, because they share its rating. */
         private final IntOpenHashSet countedDevices = new IntOpenHashSet();
 
+        private final List<Reservation> newReservations = new ArrayList<>();
+        private final List<ReliefLot> reservedLots = new ArrayList<>();
+        private final AllocationPolicy.Ranker ranker = book.policy.createRanker();
         private final List<ReliefLot> lots;
         private final BitSet rows;
         private final long[] remainingWatts;
@@ -110,7 +141,7 @@ final class ReliefTrader implements ReliefExecutor {
         Execution(ReliefCall request) {
             this.request = request;
             local = request.depth() == boundary.getDepth();
-            selling = request.step() == ReliefStep.ASK || request.step() == ReliefStep.SELL;
+            selling = request.step().isSellerStep();
             lots = ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))));
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();
@@ -120,12 +151,18 @@ final class ReliefTrader implements ReliefExecutor {
             if (congestedRow < 0 || !(boundary.allowsRelief(congestedRow) || request.step() == ReliefStep.CLOSE)) {
                 return 0;
             }
+            if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {
+                return 0;
+            }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;
             int row = opposite ? Horizon.toOppositeRow(congestedRow) : congestedRow;
-            long limitWatts = request.step() == ReliefStep.ASK || request.step() == ReliefStep.BID
-                    ? boundary.getCapacity().getWatts(row)
-                    : boundary.getSafeLimit(row);
-            return local ? Long.MAX_VALUE : limitWatts - book.positions.getFloor(row);
+            long limitWatts =
+                    request.step().isReserving() ? boundary.getCapacity().getWatts(row) : boundary.getSafeLimit(row);
+            // Other homes may book the unsold allowance before the buyers fill.
+            long usedWatts = request.step().isReserving() && !selling
+                    ? Math.max(book.positions.getFloor(row), boundary.getAllowance(row))
+                    : book.positions.getFloor(row);
+            return local ? Long.MAX_VALUE : limitWatts - usedWatts;
         }
 
         private int getRow(ReliefLot lot) {
@@ -141,8 +178,10 @@ final class ReliefTrader implements ReliefExecutor {
             sellers.sort((int left, int right) -> Integer.compare(orders.getMaxCost(right), orders.getMaxCost(left)));
             for (int index = 0; index < sellers.size() && !isComplete(); index++) {
                 int order = sellers.getInt(index);
-                quoter.loadOrder(order);
-                serveOrder(order, orders.getUnfilledWh(order));
+                if (isEligible(order)) {
+                    quoter.loadOrder(order);
+                    serveOrder(order, orders.getUnfilledWh(order), ReliefLot::watts);
+                }
             }
         }
 
@@ -154,51 +193,83 @@ final class ReliefTrader implements ReliefExecutor {
             buyers.select(book, new IntOpenHashSet(quoter.listOrders(rows, false))::contains);
             for (int index = 0; index < buyers.size() && !isComplete(); index++) {
                 int order = buyers.get(index);
-                quoter.loadOrder(order);
-                serveOrder(order, neededOnly ? quoter.computeNeededWh(order, rows) : orders.getUnfilledWh(order));
-            }
-        }
-
-        /** A row that no longer allows relief is skipped, because no bidder caused its remainder. */
-        void assignUnpaidPremiums() {
-            for (ReliefLot lot : ReliefLot.subtractLots(request.lots(), listExecutedLots())) {
-                int row = getRow(lot);
-                if (!local && row >= 0 && boundary.allowsRelief(row)) {
-                    unpaidPremiums.assignPremium(lot, row, quoter.getRemainingSeconds(row));
+                if (isEligible(order)) {
+                    quoter.loadOrder(order);
+                    serveOrder(
+                            order,
+                            neededOnly ? quoter.computeNeededWh(order, rows) : orders.getUnfilledWh(order),
+                            ReliefLot::watts);
                 }
             }
-            unpaidPremiums.clearRound();
         }
 
-        /** Gives the loaded order up to {@code maxWh} of the lots. */
-        private void serveOrder(int order, long maxWh) {
-            boolean trading = request.step() == ReliefStep.SELL || request.step() == ReliefStep.BUY;
+        /** Gives each reserved order up to its reservation. */
+        void serveReservations() {
+            Map<Integer, Map<Long, Long>> wattsByOrder = new LinkedHashMap<>();
+            for (Reservation reservation : reservations.getReservations(selling)) {
+                wattsByOrder
+                        .computeIfAbsent(reservation.order(), order -> new HashMap<>())
+                        .put(reservation.rowId(), reservation.watts());
+            }
+            wattsByOrder.forEach((order, wattsByRowId) -> {
+                if (order < orders.getRowCount() && orders.isQueued(order) && !isComplete() && isEligible(order)) {
+                    quoter.loadOrder(order);
+                    serveOrder(order, orders.getUnfilledWh(order), lot -> wattsByRowId.getOrDefault(lot.rowId(), 0L));
+                }
+            });
+        }
+
+        private boolean isEligible(int order) {
+            return !request.step().isReserving()
+                    || (!countedDevices.contains(orders.getDevice(order)) && reservations.canReserve(order));
+        }
+
+        /** Gives the loaded order up to {@code maxWh} of the lots, and up to {@code maxWatts} of each. */
+        private void serveOrder(int order, long maxWh, ToLongFunction<ReliefLot> maxWatts) {
+            boolean trading = !request.step().isReserving();
             if (trading) {
                 trader.begin(order);
-            } else if (countedDevices.contains(orders.getDevice(order))
-                    || (!selling && !local && unpaidPremiums.isSuspended(orders.getHome(order)))) {
-                return;
             }
             long remainingWh = maxWh;
-            for (int index = 0; index < lots.size(); index++) {
+            int freeFillCount = Schedule.MAX_SIZE - book.workspace.schedule.size();
+            for (int index = 0; index < lots.size() && freeFillCount > 0; index++) {
                 ReliefLot lot = lots.get(index);
                 int row = selling ? Horizon.toOppositeRow(getRow(lot)) : getRow(lot);
-                long watts = quoter.computeWatts(
-                        order, row, selling ? -lot.cost() : lot.cost(), remainingWh, remainingWatts[index]);
-                if (watts > 0 && watts >= matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row))) {
+                long watts = Math.min(remainingWatts[index], maxWatts.applyAsLong(lot));
+                // A second evaluation could decline one side of a local round after the other has filled.
+                if (watts > 0 && !(local && trading)) {
+                    watts = quoter.computeWatts(order, row, getOrderCost(lot), remainingWh, watts);
+                }
+                int minWatts = matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row));
+                if (watts >= minWatts) {
                     remainingWatts[index] -= watts;
                     remainingWh -= quoter.computeAddedWh(row, watts);
-                    countedDevices.add(orders.getDevice(order));
+                    freeFillCount--;
                     if (trading) {
                         fillOrder(order, lot, watts);
-                    } else if (!selling) {
-                        unpaidPremiums.recordBid(orders.getHome(order), lot.rowId(), watts);
+                    } else {
+                        reserveOrder(order, lot, watts, minWatts);
                     }
                 }
             }
             if (trading) {
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
+        }
+
+        /** Returns the cost of {@code lot} to the step's orders. Until the offers are listed, it is only the highest bid. */
+        private int getOrderCost(ReliefLot lot) {
+            if (request.step() == ReliefStep.ASK) {
+                return -Math.min(lot.cost(), quoter.computeMaxCost(getRow(lot)));
+            }
+            return selling ? -lot.cost() : lot.cost();
+        }
+
+        private void reserveOrder(int order, ReliefLot lot, long watts, int minWatts) {
+            countedDevices.add(orders.getDevice(order));
+            newReservations.add(new Reservation(order, orders.getHome(order), lot.rowId(), watts));
+            int priority = selling ? -quoter.getAskCost(order, getRow(lot)) : ranker.computeRank(order);
+            reservedLots.add(new ReliefLot(lot.rowId(), lot.cost(), lot.energyPrice(), watts, priority, minWatts));
         }
 
         private void fillOrder(int order, ReliefLot lot, long watts) {
@@ -210,8 +281,6 @@ final class ReliefTrader implements ReliefExecutor {
                 // The response shifts the reported curve, which is only an estimate where the capacity caps it.
                 int slot = Horizon.toSlot(getRow(lot));
                 book.queueChanges[Horizon.toDirection(getRow(lot)).getIndex()].record(slot, slot + 1, 0);
-            } else {
-                unpaidPremiums.recordPurchase(orders.getHome(order), lot.rowId(), watts);
             }
         }
 
@@ -225,6 +294,9 @@ final class ReliefTrader implements ReliefExecutor {
 
     void transfer(Codec codec) {
         quoter.transfer(codec);
+        if (codec.getVersion() > 2) {
+            reservations.transfer(codec);
+        }
         hasTraded = codec.transfer(hasTraded);
     }
 }

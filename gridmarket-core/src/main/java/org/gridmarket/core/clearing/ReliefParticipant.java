@@ -2,6 +2,7 @@ package org.gridmarket.core.clearing;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
@@ -12,6 +13,7 @@ import org.gridmarket.core.state.Codec;
 /** A child's part in the open relief round. */
 final class ReliefParticipant {
     private final Child child;
+    private List<ReliefLot> askLots = List.of();
     private List<ReliefLot> bidLots = List.of();
     private boolean requested;
 
@@ -24,7 +26,8 @@ final class ReliefParticipant {
         Link link = child.getLink();
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
-                .withCall(new ReliefCall(sequence, request.step(), request.depth(), request.lots())));
+                .withCall(new ReliefCall(
+                        sequence, request.step(), request.depth(), request.lots(), request.leaseMillis())));
         link.flushRelief(network);
         requested = true;
     }
@@ -33,20 +36,22 @@ final class ReliefParticipant {
         return requested && getResponse().sequence() != getRequest().sequence();
     }
 
-    /** Ends the step, and returns what the child executed, or nothing without a response. */
-    List<ReliefLot> takeResult() {
-        if (!requested) {
-            return List.of();
-        }
-        ReliefStep step = getRequest().step();
-        List<ReliefLot> lots = isAwaited() ? List.of() : getResponse().lots();
-        bidLots = step == ReliefStep.BID ? lots : bidLots;
+    /** Ends {@code step}, and returns what the child executed, or nothing without a request or a response. */
+    List<ReliefLot> takeResult(ReliefStep step) {
+        List<ReliefLot> lots =
+                !requested || isAwaited() ? List.of() : getResponse().lots();
+        askLots = step.isReserving() && step.isSellerStep() ? lots : askLots;
+        bidLots = step.isReserving() && !step.isSellerStep() ? lots : bidLots;
         requested = false;
         return lots;
     }
 
-    ReliefShare getBidShare(ReliefLot lot) {
-        return new ReliefShare(child, ReliefLot.findWatts(bidLots, lot.rowId()), 0);
+    /** Returns a share for each order below the child that has reserved a part of {@code lot}. */
+    Stream<ReliefShare> streamReservedShares(ReliefLot lot, boolean selling) {
+        return (selling ? askLots : bidLots)
+                .stream()
+                        .filter(part -> part.rowId() == lot.rowId())
+                        .map(part -> new ReliefShare(child, part.watts(), part.priority(), part.minWatts()));
     }
 
     private ReliefCall getRequest() {
@@ -60,5 +65,8 @@ final class ReliefParticipant {
     void transfer(Codec codec) {
         bidLots = ReliefLot.transferLots(codec, bidLots);
         requested = codec.transfer(requested);
+        if (codec.getVersion() > 2) {
+            askLots = ReliefLot.transferLots(codec, askLots);
+        }
     }
 }

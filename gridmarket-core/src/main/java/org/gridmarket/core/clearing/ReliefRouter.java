@@ -2,7 +2,6 @@ package org.gridmarket.core.clearing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +39,7 @@ final class ReliefRouter implements ReliefExecutor {
 
     private final Map<String, ReliefParticipant> participantsById = new LinkedHashMap<>();
     private List<Long> lockedRowIds = new ArrayList<>();
-    /** Whether the running {@link ReliefStep#SELL} is still recalling the sellers' allowance. */
+    /** Whether the running {@link ReliefStep#LOCK_ASK} is still recalling the sellers' allowance. */
     private boolean recalling;
 
     private long deadlineMillis;
@@ -124,8 +123,29 @@ final class ReliefRouter implements ReliefExecutor {
                 lockedRowIds.add(lot.rowId());
             }
         }
-        recalling = request.step() == ReliefStep.SELL;
-        sendRequests(recalling ? request.withLots(ReliefStep.RECALL, request.lots()) : request);
+        recalling = request.step() == ReliefStep.LOCK_ASK;
+        if (recalling || request.step() == ReliefStep.RECALL) {
+            sendRequests(request.withLots(
+                    ReliefStep.RECALL, ReliefLot.mapWatts(request.lots(), lot -> computeRecallWatts(request, lot))));
+        } else {
+            sendRequests(request);
+        }
+    }
+
+    private long computeRecallWatts(ReliefCall request, ReliefLot lot) {
+        int row = horizon.findTradingRow(lot.rowId());
+        if (row < 0) {
+            return 0;
+        }
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return lot.watts() - (recalling ? getGrantableWatts(request, oppositeRow) : getFreeWatts(oppositeRow));
+    }
+
+    /** Returns what a later step of the round can grant. Below the round's own market, the allowance arrives with that step. */
+    private long getGrantableWatts(ReliefCall request, int row) {
+        return request.depth() == boundary.getDepth()
+                ? getFreeWatts(row)
+                : boundary.getCapacity().getWatts(row) - clearing.getExposure(row);
     }
 
     private void sendRequests(ReliefCall request) {
@@ -150,50 +170,77 @@ final class ReliefRouter implements ReliefExecutor {
 
     private void divideLot(ReliefCall request, ReliefLot lot, int row, Map<String, List<ReliefLot>> lotsByChildId) {
         ReliefStep step = request.step();
-        int oppositeRow = Horizon.toOppositeRow(row);
-        long remainingWatts = Math.min(
-                lot.watts(),
-                switch (step) {
-                    case ASK -> lot.watts();
-                    // In its own round, the market's sellers make room for its buyers.
-                    case BID ->
-                        request.depth() == boundary.getDepth()
-                                ? lot.watts()
-                                : boundary.getCapacity().getWatts(row) - clearing.getExposure(row);
-                    case RECALL -> lot.watts() - getFreeWatts(oppositeRow);
-                    case SELL -> getFreeWatts(oppositeRow);
-                    case BUY, CLOSE -> getFreeWatts(row);
-                });
-        if (remainingWatts <= 0) {
+        long maxWatts = computeMaxWatts(request, lot, row);
+        if (maxWatts <= 0) {
             return;
         }
+        List<ReliefShare> shares = listShares(step, lot, row);
         Map<Child, Long> wattsByChild = new LinkedHashMap<>();
-        for (ReliefShare share : listShares(step, lot, row)) {
-            long watts = Math.min(remainingWatts, share.maxWatts());
-            if (watts > 0) {
-                remainingWatts -= watts;
-                wattsByChild.put(share.child(), watts);
-                lotsByChildId
-                        .computeIfAbsent(share.child().getLink().getPeerId(), id -> new ArrayList<>())
-                        .add(lot.withWatts(watts));
-            }
+        if (step == ReliefStep.ASK || step == ReliefStep.BID) {
+            // A quote shows no minimum power and no rank at a given cost, so any child may have the best orders.
+            shares.forEach(share -> wattsByChild.put(share.child(), maxWatts));
+        } else {
+            ReliefShare.allocateWatts(shares, maxWatts)
+                    .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
         }
-        if (step != ReliefStep.ASK && step != ReliefStep.BID && step != ReliefStep.RECALL) {
-            clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? oppositeRow : row, wattsByChild);
+        wattsByChild.forEach((child, watts) -> lotsByChildId
+                .computeIfAbsent(child.getLink().getPeerId(), id -> new ArrayList<>())
+                .add(lot.withWatts(watts)));
+        if (step == ReliefStep.SELL || step == ReliefStep.BUY) {
+            clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? Horizon.toOppositeRow(row) : row, wattsByChild);
         }
     }
 
+    /** Returns the part of {@code lot} that this market can carry in the step of {@code request}. */
+    private long computeMaxWatts(ReliefCall request, ReliefLot lot, int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        // In its own round, the market's sellers and buyers make room for each other.
+        boolean ownRound = request.depth() == boundary.getDepth();
+        return Math.min(
+                lot.watts(),
+                switch (request.step()) {
+                    case LOCK_BID, RECALL -> lot.watts();
+                    case ASK ->
+                        ownRound
+                                ? lot.watts()
+                                : (long) boundary.getCapacity().getWatts(oppositeRow)
+                                        - clearing.getPosition(oppositeRow);
+                    case BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
+                    case LOCK_ASK -> getGrantableWatts(request, oppositeRow);
+                    case SELL -> getFreeWatts(oppositeRow);
+                    case BUY, CLOSE -> getFreeWatts(row);
+                });
+    }
+
     private List<ReliefShare> listShares(ReliefStep step, ReliefLot lot, int row) {
-        Stream<ReliefParticipant> participants = participantsById.values().stream();
         return switch (step) {
+            case ASK -> quotes.listSellers(lot);
             case BID -> quotes.listBidders(lot);
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case ASK, SELL -> quotes.listSellers(lot);
-            case BUY -> ReliefShare.sortShares(participants.map(participant -> participant.getBidShare(lot)));
+            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step.isSellerStep());
             case CLOSE -> List.of();
         };
+    }
+
+    private List<ReliefShare> listReservedShares(ReliefLot lot, boolean selling) {
+        return ReliefShare.sortShares(participantsById.values().stream()
+                .flatMap(participant -> participant.streamReservedShares(lot, selling)));
+    }
+
+    /** Returns the best of the children's reservations that together fit {@code lot}. */
+    private Stream<ReliefLot> mergeReservations(ReliefCall request, ReliefLot lot) {
+        int row = horizon.findTradingRow(lot.rowId());
+        List<ReliefShare> shares = listReservedShares(lot, request.step().isSellerStep());
+        return ReliefShare.allocateWatts(shares, row < 0 ? 0 : computeMaxWatts(request, lot, row)).stream()
+                .map(share -> new ReliefLot(
+                        lot.rowId(),
+                        lot.cost(),
+                        lot.energyPrice(),
+                        share.maxWatts(),
+                        (int) share.priority(),
+                        share.minWatts()));
     }
 
     /** A child reports no negative floor that nobody needs, so its flow in the congested row stands in for that. */
@@ -214,9 +261,9 @@ final class ReliefRouter implements ReliefExecutor {
                 && participantsById.values().stream().anyMatch(ReliefParticipant::isAwaited)) {
             return null;
         }
-        Map<Long, Long> wattsByRowId = new HashMap<>();
+        List<ReliefLot> executedLots = new ArrayList<>();
         for (ReliefParticipant participant : participantsById.values()) {
-            participant.takeResult().forEach(lot -> wattsByRowId.merge(lot.rowId(), lot.watts(), Long::sum));
+            executedLots.addAll(participant.takeResult(recalling ? ReliefStep.RECALL : request.step()));
         }
         if (recalling) {
             recalling = false;
@@ -226,10 +273,13 @@ final class ReliefRouter implements ReliefExecutor {
         if (request.step() == ReliefStep.CLOSE) {
             closeRound();
         }
+        if (request.step().isReserving()) {
+            return request.lots().stream()
+                    .flatMap(lot -> mergeReservations(request, lot))
+                    .toList();
+        }
         // A recall also returns the allowance that no child held.
-        return request.step() == ReliefStep.RECALL
-                ? request.lots()
-                : ReliefLot.mapWatts(request.lots(), lot -> wattsByRowId.getOrDefault(lot.rowId(), 0L));
+        return request.step() == ReliefStep.RECALL ? request.lots() : ReliefLot.sumParts(request.lots(), executedLots);
     }
 
     private void closeRound() {

@@ -156,11 +156,15 @@ final class Market {
     }
 
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
-    void decide(int device, Command command) {
+    CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
         Feeder feeder = (Feeder) allocator;
+        if (feeder.getReliefExecutor().deferCommand(device)) {
+            return CommandOutcome.DEFERRED;
+        }
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
         nextScanMillis = feeder.getNextScanMillis();
+        return CommandOutcome.DECIDED;
     }
 
     long getNextReviewMillis() {

@@ -1,6 +1,7 @@
 package org.gridmarket.core.order;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Units;
@@ -68,6 +69,7 @@ public final class OrderTable {
     private final Table orders = new Table(0, COLUMN_COUNT);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
+    private final BitSet lockedHomes = new BitSet();
     private final OrderIndex index = new OrderIndex();
     private int firstFreeRow = NONE;
     private int liveCount;
@@ -245,13 +247,19 @@ public final class OrderTable {
         orders.set(order, DEADLINE, (int) (terms.deadlineMillis() / 1000));
         orders.set(order, MAX_WATTS, (int) terms.maxPowerWatts());
         orders.set(order, USABLE_WATTS, (int) Math.min(terms.maxPowerWatts(), ratingWatts));
-        orders.set(order, MIN_WATTS, (int) Math.min(minWatts, getUsableWatts(order)));
+        orders.set(
+                order, MIN_WATTS, (int) (terms.hasMinPower() ? minWatts : Math.min(minWatts, getUsableWatts(order))));
         setFlag(order, OWN_MIN_POWER, terms.hasMinPower());
         orders.set(
                 order,
                 MAX_COST,
                 terms.hasLimitPrice() ? getDirection(order).getSign() * terms.limitPrice() : Integer.MAX_VALUE);
         countLiveEnergy(order, 1);
+    }
+
+    /** Returns the homes that only the open relief round may fill. That round's state writes and stores the set. */
+    public BitSet getLockedHomes() {
+        return lockedHomes;
     }
 
     public OrderTerms getTerms(int order) {

@@ -40,6 +40,7 @@ public final class ReliefCoordinator {
     private final ShardClock clock;
     private final Allocator allocator;
     private final ReliefExecutor executor;
+    private final ReliefPlanner planner;
 
     /** The running or latest step. */
     private ReliefCall request = ReliefCall.NONE;
@@ -64,6 +65,7 @@ public final class ReliefCoordinator {
         this.executor = executor;
         horizon = boundary.getHorizon();
         clock = horizon.getClock();
+        planner = new ReliefPlanner(clock);
     }
 
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
@@ -86,6 +88,7 @@ public final class ReliefCoordinator {
      * @return whether the next tick has work in this market
      */
     public boolean advanceRounds() {
+        executor.expireLocks();
         boolean finishedStep = false;
         while (clock.isCurrentQuoteValid() && (running || startNextStep())) {
             List<ReliefLot> executedLots = executor.pollResult(request);
@@ -132,12 +135,12 @@ public final class ReliefCoordinator {
                         repeated ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis) : MIN_RETRY_DELAY_MILLIS;
                 roundCountInTick++;
                 direction = switchesDirection ? direction.getOpposite() : direction;
-                startStep(new ReliefCall(0, ReliefStep.ASK, boundary.getDepth(), lots));
+                startStep(planner.startRound(boundary.getDepth(), lots));
             } else {
                 publishQuotes(quotes);
             }
         } else if (due) {
-            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
+            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of(), 0));
         }
         return running;
     }
@@ -180,9 +183,8 @@ public final class ReliefCoordinator {
                 long excessWatts = executor.getExcessWatts(row);
                 if (excessWatts > 0
                         && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
-                    long watts = Math.min(quote.askWatts(), Math.max(MIN_LOT_WATTS, excessWatts));
-                    int cost = Math.min(quote.maxAskCost(), quote.bidCost());
-                    lots.add(new ReliefLot(quote.rowId(), cost, boundary.getEnergyPrice(row), watts));
+                    long watts = Math.max(MIN_LOT_WATTS, excessWatts);
+                    lots.add(new ReliefLot(quote.rowId(), quote.bidCost(), boundary.getEnergyPrice(row), watts));
                 }
             }
         }
@@ -209,8 +211,7 @@ public final class ReliefCoordinator {
 
     private void continueOwnRound(List<ReliefLot> executedLots) {
         switch (request.step()) {
-            case ASK -> startStep(request.withLots(ReliefStep.BID, executedLots));
-            case BID -> startStep(request.withLots(ReliefStep.SELL, executedLots));
+            case ASK, BID, LOCK_ASK, LOCK_BID -> startStep(planner.planNextStep(request, executedLots));
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
                 dueMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
@@ -224,7 +225,7 @@ public final class ReliefCoordinator {
         List<ReliefLot> releasedLots = switch (request.step()) {
             case RECALL, SELL -> executedLots;
             case BUY -> ReliefLot.subtractLots(request.lots(), executedLots);
-            case ASK, BID, CLOSE -> List.of();
+            case ASK, BID, LOCK_ASK, LOCK_BID, CLOSE -> List.of();
         };
         for (ReliefLot lot : releasedLots) {
             int congestedRow = horizon.findTradingRow(lot.rowId());
@@ -261,5 +262,8 @@ public final class ReliefCoordinator {
         retryDelayMillis = codec.transfer(retryDelayMillis);
         roundCountInTick = codec.transfer(roundCountInTick);
         hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
+        if (codec.getVersion() > 2) {
+            planner.transfer(codec);
+        }
     }
 }

@@ -21,6 +21,14 @@ public interface ReliefExecutor {
 
     void startStep(ReliefCall request);
 
+    /** Returns whether the open round has locked the home of {@code device}, whose command must then wait. */
+    default boolean deferCommand(int device) {
+        return false;
+    }
+
+    /** Releases the locks whose lease has ended. */
+    default void expireLocks() {}
+
     /** Returns what {@code request} executed, or null while it is running. */
     @Nullable
     List<ReliefLot> pollResult(ReliefCall request);

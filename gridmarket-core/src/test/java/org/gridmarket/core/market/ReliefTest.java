@@ -8,10 +8,13 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -159,6 +162,22 @@ class ReliefTest {
         assertThat(sumAmounts(grid, "a")).isEqualTo(5000L * ENERGY_PRICE);
     }
 
+    @Test
+    @ExpectedFailure("queued orders count as demand beyond their device's rating")
+    void ordersAboveADevicesRatingStartNoRelief() {
+        TestGrid grid = describeTree("left", 1).useDefaultPolicy().build();
+        grid.enrolDevice(new Device("e", "home-e", "left", DeviceKind.BATTERY, 3500, 3500));
+        TestOrder order = buy(7000).withPower(3500).withSlots(7, 10);
+        for (String orderId : List.of("first", "second", "third")) {
+            grid.submit("e", Action.PLACE, orderId, order.withLevel(ServiceLevel.GOLD), Command.NO_QUOTE);
+        }
+        grid.place("a", order.withLevel(ServiceLevel.BRONZE));
+        grid.place("b", sell(5000).withSlots(7, 10).withLimitPrice(ASK_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "b")).isZero();
+    }
+
     /** "a" fills the limit, "b" queues only to attract relief, and "c" would sell it. Together they have no net flow. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
@@ -170,77 +189,146 @@ class ReliefTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 4, 6, 8, 10, 12, 14})
+    @ValueSource(ints = {2, 4, 6, 8, 10, 12, 14, 16, 18, 20})
     void saleStaysFirmIfTheBidIsCancelledBetweenShards(int tickCount) {
         assertThat(cancelBidAfter(4, tickCount).getEvents())
                 .extracting(RecordedEvent::type)
                 .doesNotContain(EventType.CURTAILED);
     }
 
-    /** A cancel by "a" also withdraws the bid, because "b" then fills from the headroom that it frees. */
+    /** A cancel by "a" would also withdraw the bid, if "b" could fill from the headroom that it frees. */
     @ParameterizedTest
-    @CsvSource({"BUY, b", "BUY, a", "SELL, b", "SELL, a"})
-    void withdrawnBidGainsMoneyAtMostOnceBetweenShards(Side side, String cancellingId) {
-        long maxGainCount = 0;
-        for (int tickCount = 2; tickCount <= 14; tickCount++) {
+    @CsvSource({"BUY, b", "BUY, a", "BUY, c", "SELL, b", "SELL, a", "SELL, c"})
+    void withdrawnBidGainsNoMoneyBetweenShards(Side side, String cancellingId) {
+        for (int tickCount = 2; tickCount <= 22; tickCount++) {
             TestGrid grid = createDelayedTree();
-            long gainCount = 0;
             for (int slot = 1; slot <= 3; slot++) {
-                gainCount += runWithdrawal(grid, side, slot, cancellingId, tickCount, 40_000) > 0 ? 1 : 0;
+                assertThat(runWithdrawal(grid, side, slot, cancellingId, tickCount, 40_000))
+                        .as("tickCount %d", tickCount)
+                        .isNotPositive();
             }
             grid.finishAudit();
-            maxGainCount = Math.max(maxGainCount, gainCount);
         }
-
-        assertThat(maxGainCount).isEqualTo(1);
     }
 
     @Test
-    void suspendedHomeDoesNotBlockTheBidOfAnotherFeeder() {
-        TestGrid grid = createTreeWithSuspendedHome();
-        placeInSlot(grid, "a", buy(5000), 2);
-        grid.runPriceRounds();
-        placeInSlot(grid, "b", buy(5000).withLevel(ServiceLevel.GOLD), 2);
-        placeInSlot(grid, "d", buy(5000), 2);
-        grid.runPriceRounds();
-        placeInSlot(grid, "c", sell(5000).withLimitPrice(ASK_PRICE), 2);
-        grid.runTicks(5 * TICKS_IN_TWO_SECONDS);
+    void cancelByANeighbourLeavesLaterBidsValid() {
+        for (int tickCount = 2; tickCount <= 22; tickCount++) {
+            TestGrid grid = createDelayedTree();
+            runWithdrawal(grid, Side.BUY, 1, "a", tickCount, 40_000);
+            for (String deviceId : List.of("a", "b")) {
+                placeInSlot(grid, deviceId, buy(5000), 2);
+                grid.runPriceRounds();
+            }
+            placeInSlot(grid, "c", sell(5000).withLimitPrice(ASK_PRICE), 2);
+            grid.runTicks(5 * TICKS_IN_TWO_SECONDS);
 
-        assertThat(sumFilledWh(grid, "d")).isEqualTo(5000);
+            assertThat(sumFilledWh(grid, "b")).as("tickCount %d", tickCount).isEqualTo(5000);
+        }
     }
 
-    /** The unpaid premium of 2p falls to the limit of 1p in 48 slots. */
-    @ParameterizedTest
-    @CsvSource({"47, 0", "49, 5000"})
-    void suspensionEndsWhenTheUnpaidPremiumIsWrittenOff(int slot, long expectedWh) {
-        TestGrid grid = createTreeWithSuspendedHome();
-        grid.setPrice("gsp", slot + 1, ENERGY_PRICE);
-        grid.advanceTo(TestGrid.toSlotMillis(slot));
-        placeInSlot(grid, "a", buy(5000), slot + 1);
-        grid.runPriceRounds();
-        placeInSlot(grid, "b", buy(5000), slot + 1);
-        grid.runPriceRounds();
-        placeInSlot(grid, "c", sell(5000).withLimitPrice(ASK_PRICE), slot + 1);
-        grid.runTicks(5 * TICKS_IN_TWO_SECONDS);
+    @Test
+    @ExpectedFailure("a buyer that is cut off after the sale can cancel once its lease has ended")
+    void cancelDuringAPartitionGainsNoMoney() {
+        for (int tickCount = 2; tickCount <= 22; tickCount++) {
+            TestGrid grid = createCongestedTree(4);
+            grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+            grid.place("c", sell(5000).withLimitPrice(ASK_PRICE));
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("left");
+            grid.runPriceRounds();
+            grid.cancel("b");
 
-        assertThat(sumFilledWh(grid, "b")).isEqualTo(expectedWh);
+            assertThat(sumAmounts(grid, "a", "b", "c")).isNotNegative();
+        }
+    }
+
+    private static void placeFixedPower(TestGrid grid, String deviceId, Side side, long watts, int premiumPrice) {
+        grid.enrolDevice(new Device(deviceId, "home-" + deviceId, "left", DeviceKind.BATTERY, watts, watts, watts));
+        grid.place(deviceId, TestOrder.of(side, watts / 2).withLimitPrice(ENERGY_PRICE + premiumPrice));
+    }
+
+    /** The buyer takes exactly 5 kW. The first seller has 3 kW, and the second cannot sell only the remaining 2 kW. */
+    @ParameterizedTest
+    @CsvSource({"left, 1", "substation, 1", "substation, 4"})
+    void minimumPowersLeaveNoSideWithoutTheOther(String bindingId, int shardCount) {
+        TestGrid grid = describeTree(bindingId, shardCount).build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        placeFixedPower(grid, "queued", Side.BUY, 5000, 0);
+        placeFixedPower(grid, "buyer", Side.BUY, 5000, 9000);
+        grid.runPriceRounds();
+        grid.place("b", sell(1500).withLimitPrice(ASK_PRICE));
+        placeFixedPower(grid, "seller", Side.SELL, 4000, 2001);
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "b", "seller")).isEqualTo(sumFilledWh(grid, "buyer"));
+        grid.finishAudit();
+    }
+
+    /** The same proportions, with each order above the limits. */
+    @Test
+    void unmatchedOfferDoesNotOverloadTheFeeder() {
+        TestGrid grid = describeTree("left", 1).build();
+        grid.setLimits("left", 1000, 1000);
+        grid.runPriceRounds();
+        placeFixedPower(grid, "waiting", Side.BUY, 5000, 0);
+        placeFixedPower(grid, "buyer", Side.BUY, 5000, 9000);
+        placeFixedPower(grid, "first", Side.SELL, 3000, 2000);
+        placeFixedPower(grid, "second", Side.SELL, 4000, 2001);
+        grid.runPriceRounds();
+
+        assertThat(grid.getEvents()).extracting(RecordedEvent::type).doesNotContain(EventType.FILLED);
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, b", "substation, b", "substation, c"})
+    void offerAboveTheExcessDoesNotBlockADearerOne(String bindingId, String sellerId) {
+        TestGrid grid = describeTree(bindingId, 4).build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        placeFixedPower(grid, "seller", Side.SELL, 10_000, 500);
+        grid.place(sellerId, sell(2500).withLimitPrice(ASK_PRICE));
+        placeFixedPower(grid, "buyer", Side.BUY, 4000, 9000);
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumFilledWh(grid, "buyer"), sumFilledWh(grid, sellerId)))
+                .containsOnly(2000L);
+    }
+
+    @Test
+    void offerBelowTheBuyersMinimumJoinsADearerOne() {
+        TestGrid grid = describeTree("substation", 4).build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        grid.place("c", sell(100).withLimitPrice(ENERGY_PRICE + 500));
+        grid.place("d", sell(2500).withLimitPrice(ASK_PRICE));
+        placeFixedPower(grid, "buyer", Side.BUY, 4000, 9000);
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumFilledWh(grid, "buyer"), sumFilledWh(grid, "c", "d")))
+                .containsOnly(2000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 2500", "12000, 2000"})
+    void rankDecidesBetweenTheOrdersOfAllFeeders(int goldLimitPrice, long expectedSilverWh) {
+        TestGrid grid = createCongestedTree(4);
+        grid.amend("b", buy(2500).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", buy(500).withLevel(ServiceLevel.GOLD).withLimitPrice(goldLimitPrice));
+        grid.place("d", buy(2500));
+        grid.runPriceRounds();
+        grid.place("c", sell(2500).withLimitPrice(ASK_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "d")).isEqualTo(expectedSilverWh);
     }
 
     private static TestGrid createDelayedTree() {
         TestGrid grid = describeTree("substation", 4).build();
         grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
         return grid;
-    }
-
-    /** Returns a tree in which the home of "b" has left a premium of 2p unpaid. */
-    private static TestGrid createTreeWithSuspendedHome() {
-        for (int tickCount = 2; tickCount <= 14; tickCount++) {
-            TestGrid grid = createDelayedTree();
-            if (runWithdrawal(grid, Side.BUY, 1, "b", tickCount, 400) > 0) {
-                return grid;
-            }
-        }
-        throw new AssertionError("no tickCount from 2 to 14 cancels between the BID and BUY steps");
     }
 
     /** Cancels {@code tickCount} ticks after an offer of relief, and returns the homes' joint gain over the energy price. */

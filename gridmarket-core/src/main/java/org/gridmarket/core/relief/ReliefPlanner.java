@@ -1,0 +1,145 @@
+package org.gridmarket.core.relief;
+
+import java.util.List;
+import org.gridmarket.core.allowance.ReliefCall;
+import org.gridmarket.core.allowance.ReliefLot;
+import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.ShardClock;
+
+/**
+ * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
+ * powers leave no such row, the round lists the offers again, for a lower power or with one more price band.
+ */
+final class ReliefPlanner {
+    private static final int MAX_ASK_COUNT = 8;
+    private static final int MAX_LOCK_COUNT = 3;
+    private static final int MIN_LEASE_MILLIS = 600;
+    private static final int MAX_LEASE_MILLIS = 3000;
+
+    private final ShardClock clock;
+
+    // By row: the request of the latest ASK step, all that was offered, the part in the chosen bands, and what was bid
+    // for that.
+    private List<ReliefLot> askedLots = List.of();
+    private List<ReliefLot> offeredLots = List.of();
+    private List<ReliefLot> pricedLots = List.of();
+    private List<ReliefLot> bidLots = List.of();
+
+    private long askMillis;
+    private int askCount;
+    private int bandCount;
+    private int lockCount;
+
+    ReliefPlanner(ShardClock clock) {
+        this.clock = clock;
+    }
+
+    /** Returns the first step for {@code lots}, which hold each row's excess and highest bid. */
+    ReliefCall startRound(int depth, List<ReliefLot> lots) {
+        askCount = 0;
+        bandCount = 1;
+        return createAsk(depth, lots);
+    }
+
+    private ReliefCall createAsk(int depth, List<ReliefLot> lots) {
+        askedLots = lots;
+        askMillis = clock.getRealMillis();
+        askCount++;
+        lockCount = 0;
+        return new ReliefCall(0, ReliefStep.ASK, depth, lots, 0);
+    }
+
+    /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
+    ReliefCall planNextStep(ReliefCall request, List<ReliefLot> reservedLots) {
+        List<ReliefLot> lots = ReliefLot.sumParts(request.lots(), reservedLots);
+        return switch (request.step()) {
+            case ASK -> {
+                offeredLots = lots;
+                pricedLots =
+                        lots.stream().map(lot -> priceLot(lot, reservedLots)).toList();
+                yield request.withLots(ReliefStep.BID, pricedLots);
+            }
+            case BID -> {
+                bidLots = lots;
+                yield request.withLots(ReliefStep.LOCK_ASK, lots).withLease(computeLeaseMillis());
+            }
+            case LOCK_ASK -> request.withLots(ReliefStep.LOCK_BID, lots);
+            case LOCK_BID -> planSale(request, lots);
+            case RECALL, SELL, BUY, CLOSE ->
+                throw new IllegalArgumentException("step " + request.step() + " reserves nothing");
+        };
+    }
+
+    /** Returns the offers of {@code lot} in the cheapest {@link #bandCount} price bands, at the highest of their asks. */
+    private ReliefLot priceLot(ReliefLot lot, List<ReliefLot> sortedOffers) {
+        int remainingBandCount = bandCount;
+        long bandEndCost = Long.MIN_VALUE;
+        int cost = 0;
+        long watts = 0;
+        for (ReliefLot offer : sortedOffers) {
+            if (offer.rowId() != lot.rowId()) {
+                continue;
+            }
+            int askCost = -offer.priority();
+            if (askCost > bandEndCost) {
+                if (remainingBandCount-- == 0) {
+                    break;
+                }
+                bandEndCost = (long) askCost + ReliefQuote.PRICE_BAND;
+            }
+            cost = askCost;
+            watts += offer.watts();
+        }
+        return new ReliefLot(lot.rowId(), Math.min(cost, lot.cost()), lot.energyPrice(), watts);
+    }
+
+    /** A lock must last for two round trips, which is also what listing the offers and the bids has taken. */
+    private int computeLeaseMillis() {
+        return (int) Math.min(MAX_LEASE_MILLIS, MIN_LEASE_MILLIS + 3 * (clock.getRealMillis() - askMillis) / 2);
+    }
+
+    private ReliefCall planSale(ReliefCall request, List<ReliefLot> lockedLots) {
+        List<ReliefLot> matchedLots =
+                lockedLots.stream().filter(request.lots()::contains).toList();
+        lockCount++;
+        if (matchedLots.size() < lockedLots.size() && lockCount < MAX_LOCK_COUNT) {
+            return request.withLots(ReliefStep.LOCK_ASK, lockedLots);
+        }
+        List<ReliefLot> retriedLots = matchedLots.isEmpty() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
+        return retriedLots.isEmpty()
+                ? request.withLots(ReliefStep.SELL, matchedLots)
+                : createAsk(request.depth(), retriedLots);
+    }
+
+    /** Returns the rows whose bids are below the offers' minimum or, with one more band, the rows that have dearer offers. */
+    private List<ReliefLot> prepareRetry() {
+        List<ReliefLot> reducedLots = ReliefLot.mapWatts(askedLots, lot -> {
+            long bidWatts = ReliefLot.findWatts(bidLots, lot.rowId());
+            return bidWatts < ReliefLot.findWatts(pricedLots, lot.rowId()) ? bidWatts : 0;
+        });
+        if (!reducedLots.isEmpty()) {
+            return reducedLots;
+        }
+        bandCount++;
+        List<ReliefLot> dearerLots = ReliefLot.subtractLots(offeredLots, pricedLots);
+        return ReliefLot.mapWatts(
+                askedLots,
+                lot -> ReliefLot.findWatts(dearerLots, lot.rowId()) > 0
+                                && ReliefLot.findWatts(bidLots, lot.rowId()) == 0
+                        ? lot.watts()
+                        : 0);
+    }
+
+    void transfer(Codec codec) {
+        askedLots = ReliefLot.transferLots(codec, askedLots);
+        offeredLots = ReliefLot.transferLots(codec, offeredLots);
+        pricedLots = ReliefLot.transferLots(codec, pricedLots);
+        bidLots = ReliefLot.transferLots(codec, bidLots);
+        askMillis = codec.transfer(askMillis);
+        askCount = codec.transfer(askCount);
+        bandCount = codec.transfer(bandCount);
+        lockCount = codec.transfer(lockCount);
+    }
+}
