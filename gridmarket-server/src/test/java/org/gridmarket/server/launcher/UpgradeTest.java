@@ -23,15 +23,17 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
-/** Runs this release on the data of release 0.1.0, which {@code tools/write_upgrade_fixture.py} describes. */
+/** Runs this release on the data of each earlier one, which {@code tools/write_upgrade_fixture.py} describes. */
 class UpgradeTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
     private static final List<String> NODE_IDS = List.of("node-1", "node-2", "node-3");
+    private static final List<String> ARCHIVE_NAMES = List.of("release-0.1.0.tar.xz", "release-rules-2.tar.xz");
     private static final String ORDER = """
             {"sequence": 4, "action": "place", "orderId": "upgraded", "side": "buy", "energyKwh": 1, "maxPowerKw": 7,
              "earliestStart": "2030-01-18T01:00:00Z", "deadline": "2030-01-18T03:00:00Z", "serviceLevel": "gold"}""";
@@ -39,9 +41,8 @@ class UpgradeTest {
     @TempDir
     Path directory;
 
-    @BeforeEach
-    void extractFixture() throws Exception {
-        Path archive = Path.of(System.getProperty("gridmarket.projectDirectory"), "fixtures/release-0.1.0.tar.xz");
+    private void extractFixture(String archiveName) throws Exception {
+        Path archive = Path.of(System.getProperty("gridmarket.projectDirectory"), "fixtures", archiveName);
         assertThat(new ProcessBuilder("tar", "-xJf", archive.toString())
                         .directory(directory.toFile())
                         .start()
@@ -49,13 +50,17 @@ class UpgradeTest {
                 .isZero();
     }
 
-    @Test
-    void pausedClusterOpensWholeAndTrades() throws Exception {
+    @ParameterizedTest
+    @FieldSource("ARCHIVE_NAMES")
+    void pausedClusterOpensWholeAndTrades(String archiveName) throws Exception {
+        extractFixture(archiveName);
         checkCluster(directory.resolve("paused"));
     }
 
-    @Test
-    void backupRestoresWholeAndTrades() throws Exception {
+    @ParameterizedTest
+    @FieldSource("ARCHIVE_NAMES")
+    void backupRestoresWholeAndTrades(String archiveName) throws Exception {
+        extractFixture(archiveName);
         assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples())
                 .isEmpty();
         ClusterSpecification specification = new ClusterSpecification(
@@ -72,6 +77,7 @@ class UpgradeTest {
 
     @Test
     void unpausedClusterRefusesToRunAndKeepsItsLog() throws Exception {
+        extractFixture(ARCHIVE_NAMES.get(0));
         Path unpaused = directory.resolve("unpaused");
         List<LogEntry> entries = readEntries(unpaused);
         String advice = "run 'gridmarket cluster pause'";
