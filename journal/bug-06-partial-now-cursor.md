@@ -4,5 +4,5 @@
 - **Symptom.** A resumed stream delivered 6 or 8 of 12 decisions, with no error.
 - **Cause.** `EventSubscription.formatCursor` issued a cursor without the silent shard, which then started at the time of the resumption.
 - **Fix.** No cursor is issued until every shard has a position. HTTP answers 503 after 8 s, and the gateway stream leaves `event_cursor` empty. Until `awaitStart` completes, Java's `getCursor` returns a marker that is refused as expired, as are the partial cursors of the last release. A start time in the cursor was rejected, because a simulated clock can step back at a restart.
-- **Test.** `GridClientTest.refusesToResumeWithoutThePositionOfASilentShard` and `EventSelectionTest`. They were not run without the fix.
+- **Test.** `GridClientTest.refusesToResumeWithoutThePositionOfASilentShard` and `EventSelectionTest`. The first fails when partial cursors are issued.
 - **Cost.** An HTTP stream from `now` cannot open while a shard has no leader. One from a cursor still can.

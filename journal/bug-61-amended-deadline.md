@@ -4,5 +4,5 @@
 - **Symptom.** The deadline fell before the start of the order, and the call failed.
 - **Cause.** `OrderCommand` knew only a start that was given as an option.
 - **Fix.** It defaults to the start of the live order.
-- **Test.** `OperatorCommandsTest.amendedDeadlineFollowsTheStartOfTheOrder`. It was not run without the fix.
+- **Test.** `OperatorCommandsTest.amendedDeadlineFollowsTheStartOfTheOrder`. It fails without the fix.
 - **Cost.** None.

@@ -1,10 +1,12 @@
 package org.gridmarket.gateway.api;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.CommandResult;
@@ -13,6 +15,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.gateway.http.Failures;
 import org.gridmarket.gateway.http.Field;
@@ -29,7 +32,22 @@ import org.jspecify.annotations.Nullable;
 final class CommandRoutes {
     private static final String BATCH_PATH = "/v1/commands";
 
+    /** A schedule change takes under 200 bytes of JSON. A response with more changes is streamed. */
+    private static final int MAX_BUFFERED_CHANGES = 16_384;
+
     private CommandRoutes() {}
+
+    /** A command's result, whose JSON is built only when it is encoded. */
+    private record DeferredResult(int changeCount, Supplier<Object> json) {
+        static DeferredResult ofDecision(DeviceEvent decision) {
+            return new DeferredResult(
+                    decision.getChangeCount(), () -> new ResultJson(HttpStatus.OK_200, EventJson.of(decision), null));
+        }
+
+        static DeferredResult ofFailure(Throwable cause) {
+            return new DeferredResult(0, () -> ResultJson.ofFailure(cause));
+        }
+    }
 
     /** The status and the body that one command of a batch would get as a call of its own. */
     private record ResultJson(
@@ -59,11 +77,20 @@ final class CommandRoutes {
         }
         Set<String> unroutedDeviceIds = new HashSet<>();
         return Futures.gather(items, item -> submitItem(item, client, unroutedDeviceIds))
-                .thenApply(results -> Response.json(Map.of("results", results.values())));
+                .thenApply(results -> createBatchResponse(results.values()));
+    }
+
+    private static Response createBatchResponse(Collection<DeferredResult> results) {
+        List<Supplier<Object>> values =
+                results.stream().map(DeferredResult::json).toList();
+        return results.stream().mapToLong(DeferredResult::changeCount).sum() > MAX_BUFFERED_CHANGES
+                ? Response.stream("application/json", new BatchResponseBody(values))
+                : Response.deferredJson(() ->
+                        Map.of("results", values.stream().map(Supplier::get).toList()));
     }
 
     /** After a command without a feeder, the device's later ones ignore theirs, so that they cannot overtake it. */
-    private static CompletableFuture<ResultJson> submitItem(
+    private static CompletableFuture<DeferredResult> submitItem(
             Field item, GridClient client, Set<String> unroutedDeviceIds) {
         try {
             Command command = RequestBodies.readCommand(
@@ -76,10 +103,10 @@ final class CommandRoutes {
                 unroutedDeviceIds.add(command.deviceId());
             }
             return sendCommand(client, command, unroutedDeviceIds.contains(command.deviceId()) ? null : feederId)
-                    .thenApply(result -> new ResultJson(HttpStatus.OK_200, getDecision(command, result), null))
-                    .exceptionally(ResultJson::ofFailure);
+                    .thenApply(result -> DeferredResult.ofDecision(getDecision(command, result)))
+                    .exceptionally(DeferredResult::ofFailure);
         } catch (HttpException | InvalidInputException exception) {
-            return CompletableFuture.completedFuture(ResultJson.ofFailure(exception));
+            return CompletableFuture.completedFuture(DeferredResult.ofFailure(exception));
         }
     }
 
@@ -95,7 +122,7 @@ final class CommandRoutes {
                 command.action() == Action.AMEND && !body.get("side").isPresent()
                         ? amendOnSameSide(client, command, RequestBodies.readCommand(deviceId, body, Side.SELL))
                         : sendCommand(client, command, feederId);
-        return result.thenApply(outcome -> Response.json(getDecision(command, outcome)));
+        return result.thenApply(outcome -> Response.json(EventJson.of(getDecision(command, outcome))));
     }
 
     /** Without {@code feederId}, the client asks every shard for a device that is not in its cache. */
@@ -129,9 +156,9 @@ final class CommandRoutes {
         });
     }
 
-    private static EventJson getDecision(Command command, CommandResult result) {
+    private static DeviceEvent getDecision(Command command, CommandResult result) {
         if (result instanceof CommandResult.Decided decided) {
-            return EventJson.of(decided.event());
+            return decided.event();
         }
         if (result instanceof CommandResult.Gap gap) {
             String message = "sequence " + command.sequence() + " skips a number; expected " + gap.expectedSequence();

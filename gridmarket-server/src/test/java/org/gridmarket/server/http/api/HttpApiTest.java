@@ -401,6 +401,26 @@ class HttpApiTest {
         return "{'deviceId': '" + deviceId + "', " + command.substring(1);
     }
 
+    @Test
+    void answersBatchWithManyScheduleChanges() throws InterruptedException {
+        String device = enrolDevice("long", "north-1");
+        api.post(
+                device + "/commands",
+                "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'side': 'buy', 'energyKwh': 1,"
+                        + " 'deadline': '2030-01-16T07:00:00Z', 'maxPowerKw': 0.1, 'serviceLevel': 'gold'}");
+        waitUntilFilled(device);
+        JsonNode decision = api.post(device + "/commands", formatCancel(2));
+        String repeat = formatCancel(2).replace("}", ", 'deviceId': 'long', 'feederId': 'north-1'}");
+
+        JsonNode results = api.post(
+                        "/v1/commands",
+                        formatBatch(Stream.generate(() -> repeat).limit(1024)))
+                .get("results");
+
+        assertThat(decision.get("changes")).hasSizeGreaterThan(16);
+        assertThat(results.findValues("decision")).hasSize(1024).containsOnly(decision);
+    }
+
     private static String formatBatch(Stream<String> commands) {
         return commands.collect(Collectors.joining(",", "{'commands': [", "]}"));
     }
