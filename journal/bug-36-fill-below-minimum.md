@@ -1,0 +1,8 @@
+# An order filled below its own minimum power
+
+- **Found by:** An independent test of limits.
+- **Symptom:** 7 kW with a minimum of 10 kW.
+- **Cause:** The minimum was lowered to the device's rating.
+- **Fix:** Only the device's default is lowered. Fills that a curtailment leaves below the minimum, and stranded headroom, remain.
+- **Test:** `UnreachableMinimumTest.minimumAboveTheRatingFillsNothing`, which fails without the fix.
+- **Cost:** Such an order queues until it expires.
