@@ -34,6 +34,7 @@ public final class TransportRpcFactory implements RaftRpcFactory {
     /** The transport opens connections on demand, so every peer counts as connected. */
     private static final class Client implements RpcClient {
         private @Nullable RaftEndpoint localEndpoint;
+        private @Nullable InstallGuard installGuard;
 
         @Override
         public boolean init(RpcOptions options) {
@@ -44,8 +45,10 @@ public final class TransportRpcFactory implements RaftRpcFactory {
         @Override
         public void invokeAsync(
                 Endpoint peer, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
+            InvokeCallback guardedCallback =
+                    requireNonNull(installGuard).wrapCallback(peer.getIp(), (Message) request, callback);
             requireNonNull(localEndpoint)
-                    .sendRequest(peer.getIp(), (Message) request, Duration.ofMillis(timeoutMillis), callback);
+                    .sendRequest(peer.getIp(), (Message) request, Duration.ofMillis(timeoutMillis), guardedCallback);
         }
 
         @Override
@@ -67,7 +70,9 @@ public final class TransportRpcFactory implements RaftRpcFactory {
         public void closeConnection(Endpoint peer) {}
 
         @Override
-        public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+        public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+            installGuard = new InstallGuard(replicatorGroup);
+        }
 
         @Override
         public void shutdown() {}
