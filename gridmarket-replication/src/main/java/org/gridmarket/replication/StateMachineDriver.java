@@ -373,13 +373,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
 
         @Override
-        public void addImmutableFile(Path file) throws IOException {
-            builder.addImmutableFile(file);
+        public boolean addImmutableFile(Path file) throws IOException {
+            return builder.addImmutableFile(file);
         }
 
         @Override
-        public void addAppendOnlyFile(Path file, long lengthBytes) throws IOException {
-            builder.addAppendOnlyFile(file, lengthBytes);
+        public long addAppendOnlyFile(Path file, long lengthBytes) throws IOException {
+            return builder.addAppendOnlyFile(file, lengthBytes);
         }
     }
 }

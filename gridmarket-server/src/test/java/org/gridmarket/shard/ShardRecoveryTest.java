@@ -8,6 +8,8 @@ import static org.gridmarket.shard.TestGrid.createCommands;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -161,6 +163,35 @@ class ShardRecoveryTest {
             assertThat(faultyNodeId).hasValue("");
         }
         assertThat(Audit.checkCluster(directory).totals().decisionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void recoversFromItsPeersInsteadOfSavingADamagedHistoryRecord() throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            client.submit(createCommands("far-0", 1, 1));
+            cluster.awaitHistory("b", FAR_SHARD);
+            ShardDirectory files = cluster.getDirectory("b", FAR_SHARD);
+            Path segment = files.getHistoryDirectory().resolve("0000000000000000000.v1.history");
+            try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+                int firstByte = file.read();
+                file.seek(0);
+                file.write(firstByte ^ 1);
+            }
+
+            assertThat(cluster.getHost("b")
+                            .requireReplica(FAR_SHARD)
+                            .getLog()
+                            .takeSnapshot()
+                            .handle((result, failure) -> failure)
+                            .join())
+                    .as("the failure of the snapshot")
+                    .isNotNull();
+
+            awaitCondition().until(() -> Files.exists(files.getLogDirectory().resolve("quarantine")));
+            moveLeader(cluster, "b");
+            assertThat(client.listEvents("far-0", 0, 0)).isNotEmpty();
+        }
     }
 
     static void moveLeader(ShardCluster cluster, String nodeId) {

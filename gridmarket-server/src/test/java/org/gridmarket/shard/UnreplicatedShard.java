@@ -65,8 +65,12 @@ public final class UnreplicatedShard implements AutoCloseable {
         state.getHistory().expireEvents(firstRetained.startPosition(), directory);
         new SnapshotWriter(state, false, StorageOptions.DEFAULTS.statementRetention(), reason -> {})
                 .writeTo(Reflection.newProxy(
-                        SnapshotSink.class,
-                        (proxy, method, arguments) -> method.getName().equals("getDirectory") ? directory : null));
+                        SnapshotSink.class, (proxy, method, arguments) -> switch (method.getName()) {
+                            case "getDirectory" -> directory;
+                            case "addAppendOnlyFile" -> 0L;
+                            case "addImmutableFile" -> true;
+                            default -> null;
+                        }));
         state.close();
         state = loadState(Reflection.newProxy(SnapshotSource.class, (proxy, method, arguments) -> directory));
     }

@@ -66,14 +66,20 @@ final class SnapshotWriter implements SnapshotTask {
             }
         }
         try {
-            shrinkHistory(sink);
-        } catch (UnreadableArchiveException exception) {
-            LOGGER.warn("Events stay beyond their retention: {}", exception.getMessage());
+            saveHistory(sink);
         } catch (InvalidRecordException exception) {
             if (!state.getHistory().isClosed()) {
                 corruptionHandler.accept(String.valueOf(exception.getMessage()));
             }
             throw exception;
+        }
+    }
+
+    private void saveHistory(SnapshotSink sink) throws IOException {
+        try {
+            shrinkHistory(sink);
+        } catch (UnreadableArchiveException exception) {
+            LOGGER.warn("Events stay beyond their retention: {}", exception.getMessage());
         }
         addHistoryFiles(sink);
     }
@@ -96,15 +102,27 @@ final class SnapshotWriter implements SnapshotTask {
         long endPosition = header.getHistoryPosition();
         for (History.Segment segment : state.getHistory().listSegments()) {
             if (segment.form() == History.Form.COMPRESSED) {
-                sink.addImmutableFile(segment.file());
+                addBlockFile(sink, segment.file());
             } else if (segment.endPosition() < endPosition) {
-                sink.addAppendOnlyFile(segment.file(), segment.readLengthBytes());
+                addRecordFile(sink, segment, segment.readLengthBytes());
             } else if (segment.startPosition() < endPosition) {
-                sink.addAppendOnlyFile(segment.file(), endPosition - segment.startPosition());
+                addRecordFile(sink, segment, endPosition - segment.startPosition());
             }
         }
         for (Path file : state.getHistory().listStatementFiles()) {
-            sink.addImmutableFile(file);
+            addBlockFile(sink, file);
+        }
+    }
+
+    /** Verification follows the sink's checksum, so that damage at any moment fails one of the two. */
+    private void addRecordFile(SnapshotSink sink, History.Segment segment, long lengthBytes) throws IOException {
+        long verifiedBytes = sink.addAppendOnlyFile(segment.file(), lengthBytes);
+        state.getHistory().verifyRecords(segment, verifiedBytes);
+    }
+
+    private static void addBlockFile(SnapshotSink sink, Path file) throws IOException {
+        if (sink.addImmutableFile(file)) {
+            History.verifyBlocks(file);
         }
     }
 

@@ -20,6 +20,15 @@ public record ExternalArchive(Path directory, long localBytes) {
         return directory.toAbsolutePath().resolve(localFile.getFileName());
     }
 
+    /** Returns whether the archive's copy of {@code localFile} is readable and matches {@code expected}. */
+    boolean hasIntactCopy(Path localFile, SnapshotFile expected) {
+        try {
+            return StoredSnapshot.hasContent(getPath(localFile), expected);
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
     /** Returns once the archive has a durable and verified copy of {@code localFile}. */
     void storeFile(Path localFile, SnapshotFile expected) throws IOException {
         if (StoredSnapshot.hasContent(getPath(localFile), expected)) {

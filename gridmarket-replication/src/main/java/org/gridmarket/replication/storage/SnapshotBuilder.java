@@ -58,12 +58,12 @@ public final class SnapshotBuilder {
         return baseIndex == 0 ? null : previous.getStateDirectory(baseIndex);
     }
 
-    /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. */
-    public void addAppendOnlyFile(Path path, long lengthBytes) throws IOException {
+    /** Hard-links a file, of which the first {@code lengthBytes} belong to the snapshot. Returns its length in the previous one, or 0. */
+    public long addAppendOnlyFile(Path path, long lengthBytes) throws IOException {
         SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
         if (known != null && known.getLengthBytes() == lengthBytes) {
             files.add(known.toBuilder().setSnapshotIndex(index).build());
-            return;
+            return lengthBytes;
         }
         if (known != null) {
             // The new checksum must not legitimize damage to the bytes that the old one covered.
@@ -72,16 +72,17 @@ public final class SnapshotBuilder {
         SnapshotFile file = syncFile(SnapshotFile.Kind.APPEND_ONLY, path, lengthBytes);
         staged.linkFile(file, path);
         files.add(file);
+        return known == null ? 0 : known.getLengthBytes();
     }
 
-    /** Hard-links a file that will not grow. Once only the external archive has it, {@code path} becomes a link to that. */
-    public void addImmutableFile(Path path) throws IOException {
+    /** Hard-links a file that will not grow. Once only the external archive has it, {@code path} becomes a link to that. Returns whether it is new. */
+    public boolean addImmutableFile(Path path) throws IOException {
         SnapshotFile known = previousAppendOnlyFiles.get(path.getFileName().toString());
         if (known == null) {
             SnapshotFile file = syncFile(SnapshotFile.Kind.APPEND_ONLY, path, Files.size(path));
             staged.linkFile(file, path);
             files.add(file.toBuilder().setImmutableSinceIndex(index).build());
-            return;
+            return true;
         }
         if (previous.isExternal(known) && !Files.isSymbolicLink(path)) {
             ExternalArchive.replaceByLink(
@@ -90,6 +91,7 @@ public final class SnapshotBuilder {
                     staged.directory().resolve("link"));
         }
         files.add(known.toBuilder().setSnapshotIndex(index).build());
+        return false;
     }
 
     /** Completes the snapshot. The log must hold its last entry durably. */

@@ -89,8 +89,7 @@ public final class SnapshotImporter {
 
     private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
         Path partialFile = downloadPath.resolveSibling("partial");
-        // A file gets its name in the archive only once it is verified.
-        if (archive != null && Files.exists(archive.getPath(downloadPath))) {
+        if (archive != null && archive.hasIntactCopy(downloadPath, file)) {
             ExternalArchive.replaceByLink(downloadPath, archive.getPath(downloadPath), partialFile);
             return;
         }

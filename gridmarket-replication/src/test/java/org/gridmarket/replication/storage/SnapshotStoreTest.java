@@ -183,6 +183,21 @@ class SnapshotStoreTest {
         }
     }
 
+    @Test
+    void importFetchesAFileWhoseArchivedCopyIsDamaged(@TempDir Path mount) throws IOException {
+        externalArchive = new ExternalArchive(mount.resolve("group"), Long.MAX_VALUE);
+        try (ReplicaStorage source = openStorage("a");
+                ReplicaStorage target = openStorage("b")) {
+            saveTwoImmutableFiles(source);
+            new SnapshotArchiver(source.snapshots(), externalArchive).archiveFiles();
+            TestFiles.invertByte(TestFiles.findFiles(mount, "-old").get(0), 0);
+
+            assertThat(importSnapshot(source.snapshots().getLatest(), target, 9))
+                    .contains("old")
+                    .doesNotContain("new");
+        }
+    }
+
     private void saveTwoImmutableFiles(ReplicaStorage storage) throws IOException {
         for (String name : List.of("old", "new")) {
             immutableFiles.add(Files.writeString(directory.resolve(name), name.repeat(333)));

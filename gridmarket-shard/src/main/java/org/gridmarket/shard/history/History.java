@@ -254,6 +254,34 @@ public final class History implements Closeable {
         }
     }
 
+    /** Verifies the records of a raw or compacted segment, except those in the first {@code verifiedBytes} of its file. */
+    public void verifyRecords(Segment segment, long verifiedBytes) throws IOException {
+        if (verifiedBytes == segment.readLengthBytes()) {
+            return;
+        }
+        try (HistoryReader reader = HistoryReader.createSequential(this)) {
+            if (segment.form() == Form.COMPACTED) {
+                for (long position : CompactedSegment.read(segment).index().getPositionsList()) {
+                    reader.seek(position);
+                }
+                return;
+            }
+            for (long position = segment.startPosition() + verifiedBytes;
+                    position < segment.endPosition();
+                    position = reader.getNextPosition()) {
+                reader.seek(position);
+            }
+        }
+    }
+
+    /** Verifies every block of a compressed segment or a statement file. */
+    public static void verifyBlocks(Path file) throws IOException {
+        BlockFile blocks = BlockFile.open(file);
+        for (int blockIndex = 0; blockIndex < blocks.index().getChecksumsCount(); blockIndex++) {
+            blocks.readBlock(blockIndex);
+        }
+    }
+
     public List<Path> listStatementFiles() {
         return List.copyOf(statementFilesByStartPosition.values());
     }
