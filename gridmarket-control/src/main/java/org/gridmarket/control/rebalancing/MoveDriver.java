@@ -10,6 +10,7 @@ import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +57,7 @@ final class MoveDriver {
                 // That check can wait for an election, during which the destination may have failed.
                 destination = copyHistory();
                 step.setFreeze(move);
-            } catch (TimeoutException exception) {
+            } catch (TimeoutException | UnreadableArchiveException exception) {
                 step.setAbort(String.valueOf(exception.getMessage()));
             }
             progress = commitOnSource(step);

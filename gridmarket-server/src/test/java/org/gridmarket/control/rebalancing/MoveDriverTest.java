@@ -2,6 +2,7 @@ package org.gridmarket.control.rebalancing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,23 @@ class MoveDriverTest {
             assertThat(Duration.ofMillis(
                             cluster.readStatement(1, 0).getCompleteFromMillis() - TestClusters.CLOCK.startMillis()))
                     .isEqualTo(Duration.ofDays(62).plusHours(73));
+        }
+    }
+
+    @Test
+    void aMoveThatNeedsAnUnreachableArchiveFails() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.setRetainedSegmentCount(1);
+            cluster.advanceAndRestart(Duration.ofDays(15));
+            for (Path file : cluster.getState(1).getHistory().listStatementFiles()) {
+                Files.delete(file);
+                Files.createSymbolicLink(file, directory.resolve("unmounted"));
+            }
+
+            cluster.moveMarkets(2);
+
+            assertThat(cluster.getAssignment().getMove().getError()).contains("external archive");
+            assertThat(cluster.getAssignment().getShardId()).isEqualTo(1);
         }
     }
 
