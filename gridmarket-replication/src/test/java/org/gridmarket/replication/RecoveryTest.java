@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +103,21 @@ class RecoveryTest extends ClusterFixture {
         cluster.waitFor(() -> cluster.getStatus("a").waitingFor().contains(", to repair"));
 
         assertDamagedReplicaWaits();
+    }
+
+    @Test
+    @ExpectedFailure("a log that does not load is quarantined with the only copy of its entries")
+    void unloadableLogKeepsTheOnlyCopyOfAcknowledgedEntries() throws IOException {
+        leaveOnlyCopyOnA();
+        cluster.stopNodes("a");
+        damageFiles("a", ".log");
+        cluster.reconnectNode("c");
+        cluster.startNodes("a", "b");
+
+        Path quarantine = cluster.getDirectory("a").resolve("quarantine");
+        cluster.waitFor(() -> Files.exists(quarantine)
+                || cluster.getStatus("a").waitingFor().startsWith("a peer with a log as complete"));
+        assertThat(quarantine).doesNotExist();
     }
 
     @Test

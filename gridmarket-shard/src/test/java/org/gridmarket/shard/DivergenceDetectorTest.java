@@ -3,6 +3,7 @@ package org.gridmarket.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.shard.DivergenceDetector.Divergence;
@@ -45,6 +46,23 @@ class DivergenceDetectorTest {
         for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
             copy.recordOwnHash(createHash(200));
         }
+        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
+    }
+
+    @Test
+    @ExpectedFailure("a standby that has loaded a snapshot never outvotes a diverged leader")
+    void aDivergedLeaderIsOutvotedOnceTheCopyHasHashedEveryMarket() {
+        List<String> memberIds = List.of("a", "b", "c");
+        DivergenceDetector copy = new DivergenceDetector();
+        copy.recordCopiedState(3);
+        copy.compare("a", detector.createReport(), memberIds, false);
+        copy.compare(
+                "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
+        receiveHash("b", 200);
+        for (int checkpoint = 0; checkpoint < 100; checkpoint++) {
+            copy.recordOwnHash(createHash(200));
+        }
+
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
     }
 
