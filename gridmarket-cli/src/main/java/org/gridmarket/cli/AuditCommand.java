@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.DataDirectoryOption;
 import org.gridmarket.core.audit.Check;
+import org.gridmarket.server.launcher.StoredCluster;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.AuditReport;
 import picocli.CommandLine.Command;
@@ -32,6 +33,7 @@ final class AuditCommand implements Callable<Integer> {
 
     /** Audits a stopped cluster, prints the report and returns the exit code. */
     static int runAudit(Path dataDirectory, PrintWriter output) {
+        new StoredCluster(dataDirectory).requireAllShards();
         AuditReport report = Audit.checkCluster(dataDirectory);
         printTotals(report, output);
         for (Check check : Check.values()) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import org.gridmarket.cli.cluster.DataDirectoryOption;
+import org.gridmarket.server.launcher.StoredCluster;
 import org.gridmarket.shard.audit.Replay;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ final class ReplayCommand implements Runnable {
 
     @Override
     public void run() {
+        new StoredCluster(data.getPath()).requireAllShards();
         Replay.Summary summary = Replay.writeResults(data.getPath(), outputDirectory);
         PrintWriter output = spec.commandLine().getOut();
         output.printf(

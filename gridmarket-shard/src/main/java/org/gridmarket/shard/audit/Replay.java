@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.v1.log.LogEntry;
@@ -12,6 +14,7 @@ import org.gridmarket.scenario.result.FillSink;
 import org.gridmarket.scenario.result.FillsWriter;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.gridmarket.shard.EntryOutcome;
+import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.ShardView;
 
 /** Recomputes fills.csv and settlement.csv from a stopped cluster's logs. */
@@ -33,6 +36,12 @@ public final class Replay {
             long recomputedFromMillis,
             long expiredBeforeMillis,
             long unreplicatedEntryCount) {}
+
+    /** Returns the replica directories below {@code dataDirectory}, by shard id. */
+    public static Map<Integer, List<ShardDirectory>> findReplicas(Path dataDirectory) {
+        return StoredShard.findAll(dataDirectory).stream()
+                .collect(Collectors.toMap(StoredShard::shardId, StoredShard::replicas));
+    }
 
     public static Summary writeResults(Path dataDirectory, Path outputDirectory) {
         List<StoredShard> shards = StoredShard.findAll(dataDirectory);

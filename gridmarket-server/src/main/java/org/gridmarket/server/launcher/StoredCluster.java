@@ -1,0 +1,60 @@
+package org.gridmarket.server.launcher;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gridmarket.control.ControlStateFile;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.shard.ShardDirectory;
+import org.gridmarket.shard.audit.Replay;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node directories of a stopped cluster, or a backup. */
+public record StoredCluster(Path dataDirectory) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoredCluster.class);
+
+    /** A node's control state and a backup's, relative to the parent of the directory of shards. */
+    private static final List<String> STATE_FILE_PATHS = List.of("control/state.bin", "control-state.bin");
+
+    /** Throws {@link InvalidInputException} if the newest stored control state lists a shard that has no directory. */
+    public void requireAllShards() {
+        Map<Integer, List<ShardDirectory>> replicasByShardId = Replay.findReplicas(dataDirectory);
+        replicasByShardId.values().stream()
+                .flatMap(List::stream)
+                .map(replica -> DurableFiles.getParent(replica.path()))
+                .distinct()
+                .flatMap(shardsDirectory -> STATE_FILE_PATHS.stream().map(shardsDirectory::resolveSibling))
+                .filter(Files::exists)
+                .flatMap(StoredCluster::readState)
+                .max(Comparator.comparingLong(ControlState::getVersion))
+                .ifPresent(state -> requireShards(new ControlView(state), replicasByShardId));
+    }
+
+    private void requireShards(ControlView view, Map<Integer, List<ShardDirectory>> replicasByShardId) {
+        List<String> missingShards = view.getMarketShardIds().stream()
+                .filter(shardId -> !replicasByShardId.containsKey(shardId))
+                .map(shardId -> "shard " + shardId + " of nodes " + view.getReplicaNodeIds(shardId))
+                .toList();
+        if (!missingShards.isEmpty()) {
+            throw new InvalidInputException(
+                    "data directory " + dataDirectory + " lacks " + String.join(", ", missingShards));
+        }
+    }
+
+    private static Stream<ControlState> readState(Path file) {
+        try {
+            return Stream.of(ControlStateFile.readState(file));
+        } catch (IOException exception) {
+            LOGGER.warn("Ignoring an unreadable control state: {}", exception.toString());
+            return Stream.empty();
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.gridmarket.control.ControlStateFile;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.ControlState;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoredClusterTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"control/state.bin", "control-state.bin"})
+    void namesAShardThatHasNoDirectory(String statePath, @TempDir Path directory) throws IOException {
+        ControlState.Builder state = ControlState.newBuilder().setFormatVersion(ControlView.FORMAT_VERSION);
+        state.addShardsBuilder().setId(1).addReplicaNodeIds("a");
+        state.addShardsBuilder().setId(2).addReplicaNodeIds("b");
+        Files.createDirectories(directory.resolve("a/shards/1"));
+        Files.createDirectories(directory.resolve("a/control"));
+        ControlStateFile.writeState(directory.resolve("a").resolve(statePath), state.build());
+        StoredCluster cluster = new StoredCluster(directory);
+
+        assertThatThrownBy(cluster::requireAllShards)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageEndingWith("lacks shard 2 of nodes [b]");
+
+        Files.createDirectories(directory.resolve("b/shards/2"));
+        cluster.requireAllShards();
+    }
+}
