@@ -8,4 +8,7 @@
   rejects a margin above the cluster's. It does not apply it, because the operator may have lowered the margin since.
 - **Tests.** `ScenarioDirectoryTest.readsFileWithAnotherWordSeparatorAndIgnoresCompanionFiles` and `rejectsMarginColumnWithoutItsUnit`, and
   `OperatorCommandsTest.repeatedLoadRejectsMarginAboveTheClusters`. Each failed without its fix.
+- **Second test.** An independent test of the fix found that `base_load (1).csv`, `base_loads.csv`, a column `min_power`, and a raised margin
+  at a resumed `cluster start` were still ignored, and that `marginal_loss_factor` was refused. All are corrected. `rejectsMisnamedOptionalFile`,
+  `rejectsMinimumPowerColumnWithoutItsUnit` and `ignoresCopyBesideTheOriginalAndColumnOfMarginalValues` failed before that.
 - **Cost.** A repeated load makes one query for each node with a margin; that was not timed. The changelog has two upgrade steps.

@@ -7,3 +7,5 @@
   the scenario module, so that `fleet` and the loader share it.
 - **Test.** `ScenarioLoaderTest`, which failed without the fix.
 - **Cost.** Supply and limits that ended before the running slot are not sent.
+- **Second test.** An independent test of the fix found that 60 days of 200 tranches became one operation above 4 MiB, which failed the load.
+  A publication now holds up to 288 slots (`OperationCoalescerTest.splitsSupplyThatWouldNotFitInOneMessage`).

@@ -1,6 +1,7 @@
 package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
@@ -11,9 +12,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.launcher.ScenarioLoader;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,6 +109,12 @@ class OperatorCommandsTest {
                         .replaceFirst("(?m)^gsp,.*", "$0,0.001"));
 
         TestCommandLine.runCommand(2, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);
+        try (GridClient client = GridClient.create(ClusterFile.read(clusterPath))) {
+            assertThatThrownBy(() -> new ScenarioLoader(Scenario.open(scenario))
+                            .loadInto(client, new ClusterMonitor(client, () -> {})))
+                    .as("the load of a resumed cluster start")
+                    .hasMessageContaining("margin_kw of node 'gsp'");
+        }
 
         runCommand(0, "margin gsp 0.001 --wait-seconds 60");
         TestCommandLine.runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", clusterPath);

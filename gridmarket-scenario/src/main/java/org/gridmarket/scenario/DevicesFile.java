@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
@@ -28,6 +29,7 @@ final class DevicesFile {
             List.of("device_id", "home_id", "feeder_id", "kind", "max_import_kw", "max_export_kw");
 
     private static final String MIN_POWER_COLUMN = "min_power_kw";
+    static final Pattern MIN_POWER_STEM = Pattern.compile("^min(imum)?(power|kw)");
 
     private DevicesFile() {}
 
@@ -117,6 +119,7 @@ final class DevicesFile {
 
     private static Device parseDevice(CsvTable row, NetworkFile network) {
         DeviceKind kind = row.getEnum("kind", DeviceKind.values());
+        row.checkColumnName(MIN_POWER_COLUMN, MIN_POWER_STEM);
         return new Device(
                 row.getId("device_id"),
                 row.getId("home_id"),

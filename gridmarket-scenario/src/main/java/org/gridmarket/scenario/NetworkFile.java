@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Network;
@@ -27,6 +28,7 @@ final class NetworkFile {
     private static final List<String> COLUMNS =
             List.of("node_id", "parent_id", "kind", "import_limit_kw", "export_limit_kw");
     private static final String MARGIN_COLUMN = "margin_kw";
+    private static final Pattern MARGIN_STEM = Pattern.compile("margin(?!al)");
 
     /** Includes the ids of malformed rows, so that a reference to one is not reported as a second problem. */
     private final Set<String> declaredIds = new HashSet<>();
@@ -117,9 +119,7 @@ final class NetworkFile {
                         row.getKilo("import_limit_kw", 0, Limits.MAX_NODE_WATTS),
                         row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS)));
         parentLocations.put(id, row.describeField("parent_id"));
-        if (nodesById.size() == 1) {
-            row.checkColumnName(MARGIN_COLUMN, "margin");
-        }
+        row.checkColumnName(MARGIN_COLUMN, MARGIN_STEM);
         if (!row.isEmpty(MARGIN_COLUMN)) {
             marginsById.put(id, row.getKilo(MARGIN_COLUMN, 0, Limits.MAX_NODE_WATTS));
         }

@@ -1,5 +1,6 @@
 package org.gridmarket.scenario;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -19,6 +20,9 @@ import org.gridmarket.core.pricing.SlotSupply;
  * market that already has the later one would trade, or curtail, on the superseded one in between.
  */
 public final class OperationCoalescer {
+    /** Keeps an operation below the message size limit when every slot has the maximum number of tranches. */
+    private static final int MAX_SLOTS_PER_PUBLICATION = 288;
+
     private final Map<String, NavigableMap<Long, SlotSupply>> supplyByRootId = new LinkedHashMap<>();
     private final Map<String, RangeMap<Long, SetLimit>> limitsByNodeId = new LinkedHashMap<>();
 
@@ -51,9 +55,8 @@ public final class OperationCoalescer {
         supplyByRootId.forEach((rootId, slots) -> {
             List<SlotSupply> remainingSlots =
                     List.copyOf(slots.tailMap(slotStartMillis).values());
-            if (!remainingSlots.isEmpty()) {
-                operations.add(new PublishSupply(rootId, remainingSlots));
-            }
+            Lists.partition(remainingSlots, MAX_SLOTS_PER_PUBLICATION)
+                    .forEach(part -> operations.add(new PublishSupply(rootId, part)));
         });
         return operations;
     }

@@ -170,6 +170,7 @@ final class OrdersFile implements Cursor<OrderRow> {
         int limitPrice = row.isEmpty("limit_price_per_mwh")
                 ? OrderTerms.NO_LIMIT_PRICE
                 : (int) row.getNumber("limit_price_per_mwh", side::toLimitPrice);
+        row.checkColumnName(MIN_POWER_COLUMN, DevicesFile.MIN_POWER_STEM);
         long minWatts = row.isEmpty(MIN_POWER_COLUMN)
                 ? OrderTerms.DEVICE_MIN_POWER
                 : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS);

@@ -34,6 +34,9 @@ final class ScenarioDirectory implements Scenario {
             throw new InvalidInputException("scenario directory " + directory + " does not exist");
         }
         this.directory = directory;
+        for (String name : List.of(BaseLoadFile.NAME, EventsFile.NAME, ParametersFile.NAME)) {
+            ScenarioFiles.reportMisnamedFiles(directory, name, problems);
+        }
         parameters = ParametersFile.read(directory, problems);
         networkFile = NetworkFile.read(directory, problems);
         Predicate<String> shouldRead =

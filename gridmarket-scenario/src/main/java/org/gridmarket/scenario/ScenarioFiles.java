@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.ProblemHandler;
 
 /** Locates the files of a scenario directory. */
 final class ScenarioFiles {
@@ -19,15 +20,35 @@ final class ScenarioFiles {
 
     /** Returns the file named {@code fileName} in any letter case and with any word separator, or its path as given if there is none. */
     static Path findFile(Path directory, String fileName) {
-        try (Stream<Path> files = Files.list(directory)) {
-            List<Path> matches = files.filter(file -> isSameName(fileName, String.valueOf(file.getFileName())))
-                    .sorted()
-                    .toList();
-            if (matches.size() > 1) {
-                throw new InvalidInputException("the files " + matches
-                        + " differ only in letter case or word separators; keep one of them as " + fileName);
+        List<Path> matches = listFiles(directory).stream()
+                .filter(file -> isSameName(fileName, String.valueOf(file.getFileName())))
+                .toList();
+        if (matches.size() > 1) {
+            throw new InvalidInputException("the files " + matches
+                    + " differ only in letter case or word separators; keep one of them as " + fileName);
+        }
+        return matches.isEmpty() ? directory.resolve(fileName) : matches.get(0);
+    }
+
+    /** Reports each file that is probably meant as the absent {@code fileName}, such as a numbered copy or a workbook. */
+    static void reportMisnamedFiles(Path directory, String fileName, ProblemHandler problems) {
+        if (Files.exists(findFile(directory, fileName))) {
+            return;
+        }
+        String stem = CsvTable.normalizeName(fileName).replaceFirst("s?csv$", "");
+        for (Path file : listFiles(directory)) {
+            String name = String.valueOf(file.getFileName());
+            if (name.matches("\\p{L}.*\\p{L}")
+                    && CsvTable.normalizeName(name).matches(stem + "s?(csv)?(copy)?\\d?(csv|tsv|txt|xlsx?|ods)")) {
+                problems.report(new InvalidInputException(
+                        file + ": the file is not read; save it as " + fileName + ", or move it out of the directory"));
             }
-            return matches.isEmpty() ? directory.resolve(fileName) : matches.get(0);
+        }
+    }
+
+    private static List<Path> listFiles(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.sorted().toList();
         } catch (IOException exception) {
             throw new InvalidInputException("cannot list the directory " + directory + ": " + exception, exception);
         }

@@ -28,6 +28,8 @@ import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioDirectoryTest {
     private static final String NETWORK =
@@ -245,5 +247,45 @@ class ScenarioDirectoryTest {
     private static TimedOperation createPublication(String time, Tranche... tranches) {
         SlotSupply slot = new SlotSupply(toMillis("2027-01-12T18:00:00Z"), List.of(tranches));
         return new TimedOperation(toMillis(time), new Operation.PublishSupply("g1", List.of(slot)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "base_load.csv.csv",
+                "base_load (1).csv",
+                "base_loads.csv",
+                "Events - Copy.csv",
+                "parameters.csv.txt",
+                "base_load.xlsx"
+            })
+    void rejectsMisnamedOptionalFile(String fileName) {
+        writeFile(directory, fileName, "");
+
+        assertThatThrownBy(() -> Scenario.open(directory)).hasMessageContaining(fileName + ": the file is not read");
+    }
+
+    @Test
+    void ignoresCopyBesideTheOriginalAndColumnOfMarginalValues() {
+        writeFile(directory, "base_load.csv", "node_id,start,load_kw\n");
+        writeFile(directory, "base_load (1).csv", "");
+        writeFile(
+                directory,
+                "network.csv",
+                "node_id,parent_id,kind,import_limit_kw,export_limit_kw,marginal_loss_factor\ng,,gsp,10,10,1.02\n");
+        writeFile(directory, "devices.csv", "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw\n");
+        writeFile(directory, "supply.csv", "published_at,gsp_id,start,price_per_mwh,quantity_kw\n");
+
+        assertThat(Scenario.open(directory).getMarginWatts("g")).isZero();
+    }
+
+    @Test
+    void rejectsMinimumPowerColumnWithoutItsUnit() {
+        writeFile(
+                directory,
+                "devices.csv",
+                "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power\nev,h,f1,ev,7,0,3\n");
+
+        assertThatThrownBy(() -> Scenario.open(directory)).hasMessageContaining("rename it to min_power_kw");
     }
 }

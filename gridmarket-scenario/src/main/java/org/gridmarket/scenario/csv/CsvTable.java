@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
@@ -75,6 +76,11 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns {@code name} without letter case, spaces and punctuation. */
+    public static String normalizeName(String name) {
+        return CsvHeader.normalizeName(name);
+    }
+
     public static boolean isSameColumn(String firstName, String secondName) {
         return CsvHeader.normalizeName(firstName).equals(CsvHeader.normalizeName(secondName));
     }
@@ -121,13 +127,13 @@ public final class CsvTable implements AutoCloseable {
         return getText(column).isEmpty();
     }
 
-    /** Throws if the header lacks the optional {@code column}, but has another whose name contains {@code stem}. */
-    public void checkColumnName(String column, String stem) {
-        if (header.findColumn(column) >= 0) {
+    /** Throws if the header lacks the optional {@code column}, but has another in whose normalized name {@code stem} occurs. */
+    public void checkColumnName(String column, Pattern stem) {
+        if (columnIndexes.containsKey(column) || header.findColumn(column) >= 0) {
             return;
         }
         for (String name : header.names()) {
-            if (name.contains(stem)) {
+            if (stem.matcher(name).find()) {
                 throw new InvalidInputException(header.file() + ", row " + header.lineNumber() + ": the column '" + name
                         + "' is unknown; rename it to " + column + ", or add that column");
             }

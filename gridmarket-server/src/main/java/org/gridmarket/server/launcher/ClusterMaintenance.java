@@ -36,6 +36,12 @@ import org.gridmarket.protocol.control.ShardStatus;
 /** An operator's side of the {@code Maintenance} service. The methods block. */
 public final class ClusterMaintenance {
     private static final long RESUME_TIMEOUT_SECONDS = 3;
+
+    /** How long a pause waits for an election or a reconciliation to end. */
+    private static final long SETTLE_TIMEOUT_SECONDS = 10;
+
+    private static final long SETTLE_POLL_MILLIS = 200;
+
     private final GridClient client;
     private final ClusterMonitor monitor;
     private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
@@ -109,11 +115,15 @@ public final class ClusterMaintenance {
 
     /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. */
     public void pauseCluster() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SETTLE_TIMEOUT_SECONDS);
         ClusterStatus status = readStatus();
-        List<String> problems = status.getShardsList().stream()
-                .flatMap(shard -> shard.getProblemsList().stream())
-                .filter(problem -> !problem.equals(StatusReports.PAUSED_LEADER))
-                .toList();
+        while (!listPauseProblems(status).isEmpty()
+                && status.getNodesList().stream().allMatch(NodeStatus::getReachable)
+                && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(SETTLE_POLL_MILLIS);
+            status = readStatus();
+        }
+        List<String> problems = listPauseProblems(status);
         if (!problems.isEmpty()) {
             throw new ClusterException("the cluster cannot pause while " + problems.get(0));
         }
@@ -168,6 +178,13 @@ public final class ClusterMaintenance {
                 .map(node -> callNode(
                         node.getMember().getId(),
                         NodeRequest.newBuilder().setSetPaused(paused).setPause(pause)))
+                .toList();
+    }
+
+    private static List<String> listPauseProblems(ClusterStatus status) {
+        return status.getShardsList().stream()
+                .flatMap(shard -> shard.getProblemsList().stream())
+                .filter(problem -> !problem.equals(StatusReports.PAUSED_LEADER))
                 .toList();
     }
 

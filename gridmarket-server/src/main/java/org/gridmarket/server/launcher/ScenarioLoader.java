@@ -64,6 +64,7 @@ public final class ScenarioLoader {
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
+            scenario.getNetwork().getNodes().forEach(node -> checkMargin(client, node.id()));
             return false;
         }
         // A status that shows the load also lists each shard that lacks the parameters.
@@ -88,7 +89,6 @@ public final class ScenarioLoader {
 
     /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. */
     public void publishForecasts(GridClient client) {
-        scenario.getNetwork().getNodes().forEach(node -> checkMargin(client, node.id()));
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         BatchSender sender = new BatchSender(client.getOperations());
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
@@ -115,7 +115,7 @@ public final class ScenarioLoader {
         if (fileWatts > clusterWatts) {
             throw new InvalidInputException("network.csv: margin_kw of node '" + nodeId + "' is " + fileWatts
                     + " W, but the cluster has " + clusterWatts
-                    + " W; set it with 'gridmarket margin' or correct the file, then load again");
+                    + " W; set it with 'gridmarket margin' or correct the file, then repeat the command");
         }
     }
 

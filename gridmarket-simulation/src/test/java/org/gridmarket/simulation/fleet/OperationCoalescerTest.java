@@ -2,7 +2,10 @@ package org.gridmarket.simulation.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation.PublishSupply;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.pricing.SlotSupply;
@@ -36,5 +39,20 @@ class OperationCoalescerTest {
                 .containsExactly(
                         new SetLimit("feeder", 10, 20, 2, 2, /* replace= */ true),
                         new SetLimit("feeder", 20, 30, 1, 1, /* replace= */ true));
+    }
+
+    @Test
+    void splitsSupplyThatWouldNotFitInOneMessage() {
+        List<Tranche> tranches = Collections.nCopies(Limits.MAX_TRANCHES_PER_SLOT, new Tranche(1, 1000));
+        List<SlotSupply> slots = LongStream.range(0, 60 * 48)
+                .mapToObj(start -> new SlotSupply(start, tranches))
+                .toList();
+        slots.forEach(slot -> coalescer.addOperation(new PublishSupply("gsp", List.of(slot))));
+
+        assertThat(coalescer.listOperations(0))
+                .map(operation -> ((PublishSupply) operation).slots())
+                .allSatisfy(part -> assertThat(part.size() * tranches.size()).isLessThanOrEqualTo(100_000))
+                .flatMap(part -> part)
+                .isEqualTo(slots);
     }
 }
