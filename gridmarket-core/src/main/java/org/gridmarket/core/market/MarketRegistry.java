@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class MarketRegistry {
     private final NavigableMap<String, Market> marketsById = new TreeMap<>();
     private final DeviceIndex deviceIndex = new DeviceIndex();
+    private final HomeIndex homeIndex = new HomeIndex();
     private Market @Nullable [] marketsByDepth;
     private int parentCount;
 
     DeviceIndex getDeviceIndex() {
         return deviceIndex;
+    }
+
+    HomeIndex getHomeIndex() {
+        return homeIndex;
     }
 
     @Nullable
@@ -59,6 +64,7 @@ final class MarketRegistry {
         marketsByDepth = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.addDevices(market, feeder.getDevices(), 0);
+            homeIndex.addHomes(market, 0);
         } else {
             parentCount++;
         }
@@ -70,6 +76,7 @@ final class MarketRegistry {
         marketsByDepth = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.removeDevices(market, feeder.getDevices());
+            homeIndex.removeHomes(market);
         } else {
             parentCount--;
         }

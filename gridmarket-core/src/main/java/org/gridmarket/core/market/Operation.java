@@ -66,7 +66,10 @@ public sealed interface Operation {
         }
     }
 
-    /** Enrols devices on a feeder. A device that is already enrolled with the same attributes is left as it is. */
+    /**
+     * Enrols devices on a feeder. A device that is already enrolled with the same attributes is restored if it was removed. A
+     * home may have devices that are not removed on one feeder only.
+     */
     record EnrolDevices(String marketId, List<Device> devices) implements OnMarket {
         public EnrolDevices {
             devices = List.copyOf(devices);
@@ -76,6 +79,11 @@ public sealed interface Operation {
                             + "', not '" + marketId + "'");
                 }
             }
+        }
+
+        /** Returns the error for a device or home that {@code feederId} already has. */
+        public static String describeDuplicate(String noun, String id, String feederId) {
+            return noun + " '" + id + "' is already enrolled on feeder '" + feederId + "'";
         }
     }
 

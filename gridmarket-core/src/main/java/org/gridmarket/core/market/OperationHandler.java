@@ -124,10 +124,24 @@ final class OperationHandler {
                 newDevices.add(device);
             }
         }
+        checkHomes(market.getNode().id(), devices);
+        int firstHome = feeder.getDevices().getHomeCount();
         int firstRow = feeder.getDevices().getDeviceCount();
         feeder.getEnrolment().enrol(newDevices);
         deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
+        markets.getHomeIndex().addHomes(market, firstHome);
         knownRows.forEach((int row) -> feeder.getEnrolment().setRemoved(row, false));
+    }
+
+    /** Stored data of earlier releases may have a home on several feeders. Each of those can still enrol its devices. */
+    private void checkHomes(String feederId, List<Device> devices) {
+        List<String> homeIds = devices.stream().map(Device::homeId).toList();
+        markets.getHomeIndex().findActiveFeederIds(homeIds).forEach((homeId, feederIds) -> {
+            if (!feederIds.contains(feederId)) {
+                throw new InvalidInputException(
+                        Operation.EnrolDevices.describeDuplicate("home", homeId, feederIds.first()));
+            }
+        });
     }
 
     private void checkUnchanged(Device device, int location) {

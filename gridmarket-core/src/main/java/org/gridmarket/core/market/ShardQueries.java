@@ -2,9 +2,12 @@ package org.gridmarket.core.market;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -63,6 +66,11 @@ public final class ShardQueries {
                 .filter(Market::isOpen)
                 .map(Market::getNode)
                 .toList();
+    }
+
+    /** Returns the feeders on which each of {@code homeIds} has a device that is not removed. It omits a home that has none. */
+    public SortedMap<String, SortedSet<String>> findHomeFeederIds(Collection<String> homeIds) {
+        return markets.getHomeIndex().findActiveFeederIds(homeIds);
     }
 
     public long getQuoteVersion() {

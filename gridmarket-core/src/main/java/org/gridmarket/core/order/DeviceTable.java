@@ -2,6 +2,9 @@ package org.gridmarket.core.order;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Direction;
@@ -55,6 +58,14 @@ public final class DeviceTable {
 
     public boolean hasHomeId(int home, String homeId) {
         return homeIds.matches(home, homeId);
+    }
+
+    /** Returns the ids of the homes with a device that is not removed. */
+    public Set<String> listActiveHomeIds() {
+        return IntStream.range(0, getDeviceCount())
+                .filter(device -> !isRemoved(device))
+                .mapToObj(device -> getHomeId(getHome(device)))
+                .collect(Collectors.toSet());
     }
 
     public int addDevice(Device attributes, int home) {

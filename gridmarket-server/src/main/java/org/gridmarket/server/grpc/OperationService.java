@@ -3,11 +3,11 @@ package org.gridmarket.server.grpc;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
@@ -51,12 +51,16 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             List<String> deviceIds = request.getOperationsList().stream()
                     .flatMap(OperationService::streamEnrolledIds)
                     .toList();
+            List<String> homeIds = request.getOperationsList().stream()
+                    .flatMap(OperationService::streamHomeIds)
+                    .distinct()
+                    .toList();
             return obtainTicket(leader)
                     .thenCompose(ticket -> guard.runExclusively(
                             request.getShardId(),
                             deviceIds,
-                            feederIdsByDeviceId -> applyUpToDuplicate(
-                                    leader, ticket, request.getOperationsList(), feederIdsByDeviceId)));
+                            homeIds,
+                            locations -> applyUpToDuplicate(leader, ticket, request.getOperationsList(), locations)));
         });
     }
 
@@ -75,30 +79,50 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                 .thenApply(response -> ChangeTickets.createTicket(response.getIssuedOrder(), startMillis));
     }
 
-    /** @param feederIdsByDeviceId the devices that other shards hold */
     private static CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
             ShardLeader leader,
             ChangeTicket ticket,
             List<OperationProto.Operation> operations,
-            Map<String, String> feederIdsByDeviceId) {
+            EnrolmentGuard.Locations locations) {
         OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
         for (OperationProto.Operation operation : operations) {
-            // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
-            Optional<String> duplicateId = streamEnrolledIds(operation)
-                    .filter(feederIdsByDeviceId::containsKey)
-                    .filter(id -> !operation.getMarketId().equals(feederIdsByDeviceId.get(id)))
-                    .findFirst();
-            if (duplicateId.isPresent()) {
-                String error = "device '" + duplicateId.get() + "' is already enrolled on feeder '"
-                        + feederIdsByDeviceId.get(duplicateId.get()) + "'";
+            Optional<String> error = findDuplicate(leader, operation, locations);
+            if (error.isPresent()) {
                 return offerBatch(leader, batch.build())
                         .thenApply(response -> response.getError().isEmpty()
-                                ? response.toBuilder().setError(error).build()
+                                ? response.toBuilder().setError(error.get()).build()
                                 : response);
             }
             batch.addOperations(addDefaults(operation).toByteString());
         }
         return offerBatch(leader, batch.build());
+    }
+
+    /** Returns the error for a device or home of {@code operation} that another shard holds. */
+    private static Optional<String> findDuplicate(
+            ShardLeader leader, OperationProto.Operation operation, EnrolmentGuard.Locations locations) {
+        String feederId = operation.getMarketId();
+        // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
+        for (String deviceId : streamEnrolledIds(operation).toList()) {
+            String otherId = locations.feederIdsByDeviceId().getOrDefault(deviceId, feederId);
+            if (!otherId.equals(feederId)) {
+                return Optional.of(Operation.EnrolDevices.describeDuplicate("device", deviceId, otherId));
+            }
+        }
+        for (String homeId : streamHomeIds(operation).toList()) {
+            String otherId = locations.feederIdsByHomeId().getOrDefault(homeId, feederId);
+            if (!otherId.equals(feederId) && !hasHome(leader, feederId, homeId)) {
+                return Optional.of(Operation.EnrolDevices.describeDuplicate("home", homeId, otherId));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Stored data of earlier releases may have a home on this feeder and on another. */
+    private static boolean hasHome(ShardLeader leader, String feederId, String homeId) {
+        return leader.getState()
+                .query(view -> view.queries().findHomeFeederIds(List.of(homeId)).values().stream()
+                        .anyMatch(feederIds -> feederIds.contains(feederId)));
     }
 
     private static CompletableFuture<ApplyOperationsResponse> offerBatch(ShardLeader leader, OperationBatch batch) {
@@ -123,5 +147,9 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
 
     private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {
         return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getId());
+    }
+
+    private static Stream<String> streamHomeIds(OperationProto.Operation operation) {
+        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getHomeId());
     }
 }

@@ -5,11 +5,11 @@ import com.google.common.collect.Multiset;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -33,7 +33,7 @@ final class DeviceReservations implements EnrolmentGuard {
     private final Executor executor;
     private final Multiset<Reservation> reservations = ConcurrentHashMultiset.create();
 
-    private record Reservation(int shardId, String deviceId) {}
+    private record Reservation(int shardId, boolean isHome, String id) {}
 
     DeviceReservations(Supplier<ControlView> views, LeaderSender sender, Executor executor) {
         this.views = views;
@@ -45,15 +45,14 @@ final class DeviceReservations implements EnrolmentGuard {
     public CompletableFuture<ApplyOperationsResponse> runExclusively(
             int shardId,
             List<String> deviceIds,
-            Function<Map<String, String>, CompletableFuture<ApplyOperationsResponse>> enrolment) {
+            List<String> homeIds,
+            Function<Locations, CompletableFuture<ApplyOperationsResponse>> enrolment) {
         ControlView view = views.get();
         // A load has checked its whole device list, and would cost a lookup for each device on each shard.
         if (deviceIds.isEmpty() || view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
-            return enrolment.apply(Map.of());
+            return enrolment.apply(Locations.NONE);
         }
-        List<Reservation> reserved = deviceIds.stream()
-                .map(deviceId -> new Reservation(shardId, deviceId))
-                .toList();
+        List<Reservation> reserved = listReservations(shardId, deviceIds, homeIds);
         reservations.addAll(reserved);
         List<CompletableFuture<NodeResponse>> responses = view.getMarketShardIds().stream()
                 .filter(otherId -> otherId != shardId)
@@ -62,7 +61,8 @@ final class DeviceReservations implements EnrolmentGuard {
                         NodeRequest.newBuilder()
                                 .setFindDevices(DeviceSearch.newBuilder()
                                         .setShardId(otherId)
-                                        .addAllDeviceIds(deviceIds))
+                                        .addAllDeviceIds(deviceIds)
+                                        .addAllHomeIds(homeIds))
                                 .build()))
                 .toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
@@ -70,10 +70,18 @@ final class DeviceReservations implements EnrolmentGuard {
                 .whenComplete((response, failure) -> reserved.forEach(reservations::remove));
     }
 
+    private static List<Reservation> listReservations(int shardId, List<String> deviceIds, List<String> homeIds) {
+        return Stream.concat(
+                        deviceIds.stream().map(id -> new Reservation(shardId, /* isHome= */ false, id)),
+                        homeIds.stream().map(id -> new Reservation(shardId, /* isHome= */ true, id)))
+                .toList();
+    }
+
     /** Reads the reservations before the state, because an id leaves the first only after it has entered the second. */
-    CompletableFuture<NodeResponse> findDevices(ShardLeader leader, List<String> deviceIds) {
+    CompletableFuture<NodeResponse> findDevices(ShardLeader leader, DeviceSearch search) {
         int shardId = leader.getReplica().getShardId();
-        boolean reserved = deviceIds.stream().anyMatch(id -> reservations.contains(new Reservation(shardId, id)));
+        boolean reserved = listReservations(shardId, search.getDeviceIdsList(), search.getHomeIdsList()).stream()
+                .anyMatch(reservations::contains);
         return leader.getReplica()
                 .getLog()
                 .requestReadBarrier()
@@ -82,33 +90,38 @@ final class DeviceReservations implements EnrolmentGuard {
                             // A follower passes a read barrier too, but does not know the new leader's reservations.
                             boolean unsettled = reserved
                                     || !leader.equals(leader.getReplica().findLeader());
-                            return leader.getState().query(view -> describeDevices(view, deviceIds, unsettled));
+                            return leader.getState().query(view -> describeDevices(view, search, unsettled));
                         },
                         executor);
     }
 
-    private static NodeResponse describeDevices(ShardView view, List<String> deviceIds, boolean unsettled) {
+    private static NodeResponse describeDevices(ShardView view, DeviceSearch search, boolean unsettled) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setUnsettled(unsettled || view.handoff().isFrozen());
-        for (String deviceId : deviceIds) {
+        for (String deviceId : search.getDeviceIdsList()) {
             DeviceDetail detail = view.queries().findDevice(deviceId);
             if (detail != null) {
                 response.putFeederIdsByDeviceId(deviceId, detail.device().feederId());
             }
         }
+        view.queries()
+                .findHomeFeederIds(search.getHomeIdsList())
+                .forEach((homeId, feederIds) -> response.putFeederIdsByHomeId(homeId, feederIds.first()));
         return response.build();
     }
 
-    private Map<String, String> mergeResponses(ControlView view, List<CompletableFuture<NodeResponse>> responses) {
-        Map<String, String> feederIdsByDeviceId = new HashMap<>();
+    private Locations mergeResponses(ControlView view, List<CompletableFuture<NodeResponse>> responses) {
+        Locations locations = new Locations(new HashMap<>(), new HashMap<>());
         for (CompletableFuture<NodeResponse> response : responses) {
             if (response.join().getUnsettled() || views.get().getVersion() != view.getVersion()) {
                 throw Status.UNAVAILABLE
-                        .withDescription("another shard is enrolling one of the devices, or markets are moving")
+                        .withDescription(
+                                "another shard is enrolling one of the devices or homes, or markets are moving")
                         .asRuntimeException();
             }
-            feederIdsByDeviceId.putAll(response.join().getFeederIdsByDeviceIdMap());
+            locations.feederIdsByDeviceId().putAll(response.join().getFeederIdsByDeviceIdMap());
+            locations.feederIdsByHomeId().putAll(response.join().getFeederIdsByHomeIdMap());
         }
-        return feederIdsByDeviceId;
+        return locations;
     }
 }

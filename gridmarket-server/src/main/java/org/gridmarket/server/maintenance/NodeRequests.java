@@ -106,7 +106,7 @@ public final class NodeRequests implements AutoCloseable {
             }
             case FIND_DEVICES -> {
                 DeviceSearch search = request.getFindDevices();
-                return reservations.findDevices(shards.requireLeader(search.getShardId()), search.getDeviceIdsList());
+                return reservations.findDevices(shards.requireLeader(search.getShardId()), search);
             }
             case LIST_MARKETS_SHARD_ID -> {
                 ShardLeader leader = shards.requireLeader(request.getListMarketsShardId());

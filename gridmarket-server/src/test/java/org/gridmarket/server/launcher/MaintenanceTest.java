@@ -43,6 +43,8 @@ import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class MaintenanceTest {
@@ -294,18 +296,25 @@ class MaintenanceTest {
         assertThat(directory.resolve("backup/control-state.bin")).exists();
     }
 
-    @Test
-    void concurrentEnrolmentsOfOneIdSucceedOnOneShardOnly() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void concurrentEnrolmentsOfOneIdSucceedOnOneShardOnly(boolean sharesHome) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             RoutingTable table = client.getQueries().getRoutingTable().join();
             assertThat(table.getShardId("north-1")).isNotEqualTo(table.getShardId("south-1"));
             for (int index = 0; index < 10; index++) {
-                String deviceId = "new-" + index;
+                String sharedId = "new-" + index;
                 List<CompletableFuture<String>> results = Stream.of("north-1", "south-1")
                         .map(feederId -> new Operation.EnrolDevices(
                                 feederId,
-                                List.of(new Device(deviceId, feederId + deviceId, feederId, DeviceKind.EV, 7000, 0))))
+                                List.of(new Device(
+                                        sharesHome ? feederId + sharedId : sharedId,
+                                        sharesHome ? sharedId : feederId + sharedId,
+                                        feederId,
+                                        DeviceKind.EV,
+                                        7000,
+                                        0))))
                         .map(enrolment -> client.getOperations()
                                 .apply(enrolment)
                                 .handle((applied, failure) -> failure == null ? "enrolled" : failure.getMessage()))

@@ -1,0 +1,71 @@
+package org.gridmarket.core.market;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.order.DeviceTable;
+
+/**
+ * Finds the feeders of a home from a 64-bit hash of its id. It is rebuilt from the feeders, so it is not part of the replicated
+ * state. A home is <i>active</i> on a feeder while one of its devices there is not removed.
+ */
+final class HomeIndex {
+    /** The lists are immutable, so that all homes that only one feeder has can share its list. */
+    private final Long2ObjectOpenHashMap<List<Market>> feedersByHash = new Long2ObjectOpenHashMap<>();
+
+    /** Indexes the homes of {@code feeder} from {@code firstHome} on. */
+    void addHomes(Market feeder, int firstHome) {
+        DeviceTable devices = getDevices(feeder);
+        List<Market> singleFeeder = List.of(feeder);
+        for (int home = firstHome; home < devices.getHomeCount(); home++) {
+            feedersByHash.merge(Hashing.hashText(devices.getHomeId(home)), singleFeeder, (feeders, added) -> {
+                List<Market> merged = new ArrayList<>(feeders);
+                merged.addAll(added);
+                return List.copyOf(merged);
+            });
+        }
+    }
+
+    void removeHomes(Market feeder) {
+        DeviceTable devices = getDevices(feeder);
+        for (int home = 0; home < devices.getHomeCount(); home++) {
+            feedersByHash.computeIfPresent(Hashing.hashText(devices.getHomeId(home)), (hash, feeders) -> {
+                List<Market> remaining =
+                        feeders.stream().filter(other -> !other.equals(feeder)).toList();
+                return remaining.isEmpty() ? null : remaining;
+            });
+        }
+    }
+
+    /** Returns the ids of the feeders on which each of {@code homeIds} is active. It omits a home that has none. */
+    SortedMap<String, SortedSet<String>> findActiveFeederIds(Collection<String> homeIds) {
+        SortedMap<String, SortedSet<String>> feederIdsByHomeId = new TreeMap<>();
+        Map<Market, Set<String>> activeIdsByFeeder = new HashMap<>();
+        for (String homeId : homeIds) {
+            for (Market feeder : feedersByHash.getOrDefault(Hashing.hashText(homeId), List.of())) {
+                if (activeIdsByFeeder
+                        .computeIfAbsent(feeder, unused -> getDevices(feeder).listActiveHomeIds())
+                        .contains(homeId)) {
+                    feederIdsByHomeId
+                            .computeIfAbsent(homeId, unused -> new TreeSet<>())
+                            .add(feeder.getNode().id());
+                }
+            }
+        }
+        return feederIdsByHomeId;
+    }
+
+    private static DeviceTable getDevices(Market feeder) {
+        return ((Feeder) feeder.getAllocator()).getDevices();
+    }
+}
