@@ -51,7 +51,7 @@ final class DeviceRoutes {
         }
         int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
         return cursor.readPage(client.getQueries(), deviceId, limit)
-                .thenApply(page -> Response.json(EventPageJson.of(page, cursor.advancePast(page))));
+                .thenApply(page -> Response.deferredJson(() -> EventPageJson.of(page, cursor.advancePast(page))));
     }
 
     private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {

@@ -42,7 +42,10 @@ record EventCursor(long sequence, long timeMillis) {
                 throw HttpException.expired("device '" + deviceId + "' has no event " + sequence
                         + "; a restore or a forced recovery may have lost it");
             }
-            return page;
+            return new EventPage(
+                    new ChangeBudget().takeEvents(page.events(), DeviceEvent::getChangeCount),
+                    page.lastSequence(),
+                    page.expiredBeforeMillis());
         });
     }
 

@@ -83,9 +83,12 @@ final class FleetEventStream implements Response.StreamedBody {
 
     private synchronized Message takeMessage() {
         List<DecodedEvent> events = new ArrayList<>();
-        while (!batches.isEmpty() && events.size() < WireLimits.MAX_PAGE_EVENTS) {
+        ChangeBudget budget = new ChangeBudget();
+        while (!batches.isEmpty() && !budget.isExhausted() && events.size() < WireLimits.MAX_PAGE_EVENTS) {
             Batch batch = batches.remove();
-            int count = Math.min(batch.events().size(), WireLimits.MAX_PAGE_EVENTS - events.size());
+            int maxCount = Math.min(batch.events().size(), WireLimits.MAX_PAGE_EVENTS - events.size());
+            int count = budget.takeEvents(batch.events().subList(0, maxCount), DecodedEvent::getChangeCount)
+                    .size();
             events.addAll(batch.events().subList(0, count));
             List<DecodedEvent> remainder =
                     batch.events().subList(count, batch.events().size());

@@ -44,7 +44,13 @@ public final class HttpServer implements AutoCloseable {
         timer.setRemoveOnCancelPolicy(true);
         server = new Server(threads, new ScheduledExecutorScheduler(timer), null);
         server.setHandler(new RouteHandler(
-                router, authenticator, limits, quotas, new HttpMetrics(registry), StallDetector.start(timer)));
+                router,
+                authenticator,
+                limits,
+                quotas,
+                new HttpMetrics(registry),
+                StallDetector.start(timer),
+                new FairExecutor(threads)));
         server.setErrorHandler(RouteHandler::handleProtocolError);
     }
 

@@ -25,17 +25,20 @@ final class ResponseWriter {
     private final Executor worker;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-    private ResponseWriter(org.eclipse.jetty.server.Response output, IntConsumer memoryReservation) {
+    private ResponseWriter(org.eclipse.jetty.server.Response output, IntConsumer memoryReservation, Executor worker) {
         this.output = output;
         this.memoryReservation = memoryReservation;
         endPoint = output.getRequest().getConnectionMetaData().getConnection().getEndPoint();
-        worker = output.getRequest().getComponents().getExecutor();
+        this.worker = worker;
     }
 
     /** Starts to write. {@code memoryReservation} receives the size of the unsent content, and may throw to abort. */
     static CompletableFuture<Void> write(
-            Response response, org.eclipse.jetty.server.Response output, IntConsumer memoryReservation) {
-        ResponseWriter writer = new ResponseWriter(output, memoryReservation);
+            Response response,
+            org.eclipse.jetty.server.Response output,
+            IntConsumer memoryReservation,
+            Executor worker) {
+        ResponseWriter writer = new ResponseWriter(output, memoryReservation, worker);
         output.setStatus(response.status());
         response.headers().forEach(output.getHeaders()::put);
         if (response.body() instanceof Response.FixedBody body) {

@@ -17,6 +17,7 @@ import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.StallDetector;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request through authentication, the quotas and its route's handler. */
@@ -27,6 +28,7 @@ final class RouteHandler extends Handler.Abstract {
     private final Quotas quotas;
     private final HttpMetrics metrics;
     private final StallDetector stalls;
+    private final FairExecutor workers;
 
     RouteHandler(
             Router router,
@@ -34,7 +36,9 @@ final class RouteHandler extends Handler.Abstract {
             HttpLimits limits,
             Quotas quotas,
             HttpMetrics metrics,
-            StallDetector stalls) {
+            StallDetector stalls,
+            FairExecutor workers) {
+        this.workers = workers;
         this.stalls = stalls;
         this.router = router;
         this.authenticator = authenticator;
@@ -62,7 +66,11 @@ final class RouteHandler extends Handler.Abstract {
             default ->
                 HttpException.invalidInput("request is malformed: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE));
         };
-        callback.completeWith(ResponseWriter.write(failure.toResponse(), output, byteCount -> {}));
+        callback.completeWith(ResponseWriter.write(
+                failure.toResponse(),
+                output,
+                byteCount -> {},
+                request.getComponents().getExecutor()));
         return true;
     }
 
@@ -85,19 +93,26 @@ final class RouteHandler extends Handler.Abstract {
         }
 
         CompletableFuture<Void> serve() {
-            Executor worker = getComponents().getExecutor();
             return Request.findBearerToken(getHeaders())
                     .map(authenticator::findCaller)
                     .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
                     .thenCompose(this::dispatch)
-                    .thenApplyAsync(this::reserveResponse, worker)
+                    .thenApplyAsync(this::reserveResponse, this::executeTask)
                     .exceptionally(failure -> router.formatFailure(path, Failures.translate(failure, path, limits)))
                     .thenCompose(response -> {
                         disconnection.stopPolling();
                         metrics.recordResponse(caller, response.status(), NanoTime.since(getBeginNanoTime()));
-                        return ResponseWriter.write(response, output, this::reserveMemory);
+                        return ResponseWriter.write(response, output, this::reserveMemory, this::executeTask);
                     })
                     .whenComplete((written, failure) -> releaseResources());
+        }
+
+        /** Runs a parse or an encoding. Only operators and requests without a token may occupy every worker. */
+        private void executeTask(Runnable task) {
+            Executor worker = caller == null || caller.role() == Role.OPERATOR
+                    ? getComponents().getExecutor()
+                    : workers.getExecutor(caller.name());
+            worker.execute(task);
         }
 
         @SuppressWarnings("FutureReturnValueIgnored") // A handler that failed has no body to close.
@@ -146,7 +161,9 @@ final class RouteHandler extends Handler.Abstract {
             checkBodySize(getLength());
             CompletableFuture<byte[]> body = new CompletableFuture<>();
             Content.Source.asByteArrayAsync(this, -1, Promise.Invocable.toPromise(body));
-            return body.thenCompose(this::callHandler);
+            return body.thenCompose(content -> content.length > Quotas.UNCOUNTED_BYTES
+                    ? body.thenComposeAsync(this::callHandler, this::executeTask)
+                    : callHandler(content));
         }
 
         private CompletableFuture<Response> callHandler(byte[] body) {

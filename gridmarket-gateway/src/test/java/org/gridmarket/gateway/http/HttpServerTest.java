@@ -309,6 +309,32 @@ class HttpServerTest {
     }
 
     @Test
+    void backlogOfOneTokenDelaysNoOtherCaller() throws IOException {
+        CompletableFuture<byte[]> encoding = new CompletableFuture<>();
+        AtomicLong requestCount = new AtomicLong();
+        router.add(GET, "/costly", request -> {
+            requestCount.incrementAndGet();
+            return completedFuture(Response.deferred("text/plain", encoding::join));
+        });
+        startServer(HttpLimits.DEFAULTS);
+        String request = "GET /costly HTTP/1.1\r\n" + CLOSE;
+        try (Socket first = send(request);
+                Socket second = send(request);
+                Socket third = send(request)) {
+            try {
+                await().until(() -> requestCount.get() == 3);
+                assertOperatorAndHealthCheckAreServed();
+                token = "second";
+                assertThat(get("/items/1")).startsWith("HTTP/1.1 200");
+            } finally {
+                encoding.complete("done".getBytes(UTF_8));
+            }
+            assertThat(List.of(readToEnd(first), readToEnd(second), readToEnd(third)))
+                    .allMatch(text -> text.endsWith("done"));
+        }
+    }
+
+    @Test
     void refusesPlainHttpOffLoopback() {
         InetSocketAddress address = InetSocketAddress.createUnresolved("node.invalid", 0);
         assertThatThrownBy(() -> new HttpServer(
