@@ -333,8 +333,8 @@ public final class Capacity {
     }
 
     public void transfer(Codec codec) {
-        limits.transfer(codec);
-        effectiveLimits.transfer(codec);
+        limits.transfer(codec, horizon.getClock().getMarketMillis());
+        effectiveLimits.transfer(codec, horizon.getClock().getMarketMillis());
 
         confirmedLimits.transfer(codec);
         confirmedRowCount = codec.transfer(confirmedRowCount);

@@ -1,5 +1,8 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.InvalidInputException;
+import java.util.Optional;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +20,26 @@ final class LimitSchedule {
     private final long[] ratings;
 
     /** The list is replaced, never modified, so that copies of the schedule can share it. */
-    private List<ScheduledLimit> entries = List.of();
+    private List<Entry> entries = List.of();
 
     /** The resulting limits by direction that apply from each key, in epoch milliseconds, until the next key. */
     private final NavigableMap<Long, long[]> steps = new TreeMap<>();
+
+    /** @param requestedStartMillis the start in the operator's request, which {@code limit} has only if it was not in the past */
+    private record Entry(ScheduledLimit limit, long requestedStartMillis) {
+        boolean isPlanned() {
+            return requestedStartMillis == limit.startMillis();
+        }
+
+        boolean hasStart(long startMillis) {
+            return startMillis == requestedStartMillis || startMillis == limit.startMillis();
+        }
+
+        Entry withPeriod(long startMillis, long endMillis) {
+            return new Entry(
+                    limit.withPeriod(startMillis, endMillis), isPlanned() ? startMillis : requestedStartMillis);
+        }
+    }
 
     LimitSchedule(NetworkNode node) {
         ratings = new long[] {node.importLimitWatts(), node.exportLimitWatts()};
@@ -28,11 +47,11 @@ final class LimitSchedule {
     }
 
     /**
-     * Adds {@code limits}. Each removes the entries of its direction that have the same remaining period or, with {@code
-     * replace}, the parts of all entries inside its period.
+     * Adds {@code limits}. Each supersedes at most one entry or, with {@code replace}, the parts of all entries of its
+     * direction inside its period.
      */
     void addLimits(List<ScheduledLimit> limits, boolean replace, long nowMillis) {
-        List<ScheduledLimit> updated = entries;
+        List<Entry> updated = entries;
         for (ScheduledLimit limit : limits) {
             updated = mergeLimit(updated, limit, replace, nowMillis);
         }
@@ -41,31 +60,57 @@ final class LimitSchedule {
         limits.forEach(limit -> updateSteps(limit.direction(), limit.startMillis(), limit.endMillis()));
     }
 
-    private static List<ScheduledLimit> mergeLimit(
-            List<ScheduledLimit> entries, ScheduledLimit limit, boolean replace, long nowMillis) {
+    private static List<Entry> mergeLimit(List<Entry> entries, ScheduledLimit limit, boolean replace, long nowMillis) {
         long startMillis = Math.max(limit.startMillis(), nowMillis);
         long endMillis = limit.endMillis();
-        List<ScheduledLimit> merged = new ArrayList<>();
-        for (ScheduledLimit entry : entries) {
-            if (!entry.overlaps(limit.direction(), startMillis, endMillis)) {
-                merged.add(entry);
-            } else if (replace) {
-                merged.add(entry.withPeriod(entry.startMillis(), startMillis));
-                merged.add(entry.withPeriod(endMillis, entry.endMillis()));
-            } else if (entry.endMillis() != endMillis || Math.max(entry.startMillis(), nowMillis) != startMillis) {
+        List<Entry> merged = new ArrayList<>();
+        for (Entry entry : entries) {
+            if (replace && entry.limit().overlaps(limit.direction(), startMillis, endMillis)) {
+                merged.add(entry.withPeriod(entry.limit().startMillis(), startMillis));
+                merged.add(entry.withPeriod(endMillis, entry.limit().endMillis()));
+            } else {
                 merged.add(entry);
             }
         }
+        Optional<Entry> superseded = replace ? Optional.empty() : findSuperseded(entries, limit, nowMillis);
+        superseded.ifPresent(merged::remove);
         if (limit.watts() != ScheduledLimit.NORMAL) {
-            merged.add(limit.withPeriod(startMillis, endMillis));
+            // A planned limit keeps its start, by which later requests select it.
+            long listedStartMillis = superseded.filter(Entry::isPlanned).isPresent() ? limit.startMillis() : startMillis;
+            merged.add(new Entry(limit.withPeriod(listedStartMillis, endMillis), limit.startMillis()));
         }
-        merged.removeIf(entry -> entry.endMillis() <= Math.max(entry.startMillis(), nowMillis));
+        merged.removeIf(entry -> entry.limit().endMillis() <= Math.max(entry.limit().startMillis(), nowMillis));
         return merged;
+    }
+
+    /**
+     * Selects, among the entries with the direction and remaining period of {@code limit}, the one with its start or else an
+     * unplanned one, and of several the highest. A removal that has a start selects only by it, so a repeat removes no other.
+     */
+    private static Optional<Entry> findSuperseded(List<Entry> entries, ScheduledLimit limit, long nowMillis) {
+        List<Entry> candidates = entries.stream()
+                .filter(entry -> entry.limit().direction() == limit.direction()
+                        && entry.limit().endMillis() == limit.endMillis()
+                        && Math.max(entry.limit().startMillis(), nowMillis) == Math.max(limit.startMillis(), nowMillis))
+                .toList();
+        boolean isRemoval = limit.watts() == ScheduledLimit.NORMAL;
+        boolean needsStart = isRemoval && limit.startMillis() != 0;
+        Optional<Entry> superseded = candidates.stream()
+                .filter(entry -> entry.hasStart(limit.startMillis()) || !(needsStart || entry.isPlanned()))
+                .max(Comparator.comparing((Entry entry) -> entry.hasStart(limit.startMillis()))
+                        .thenComparingLong(entry -> entry.limit().watts()));
+        if (isRemoval && superseded.isEmpty() && !candidates.isEmpty()) {
+            ScheduledLimit other = candidates.get(0).limit();
+            throw new InvalidInputException("no limit has this start and end; to remove the limit of " + other.watts()
+                    + " W, give start " + Instant.ofEpochMilli(other.startMillis()) + ", or replace");
+        }
+        return superseded;
     }
 
     private void updateSteps(Direction direction, long startMillis, long endMillis) {
         writeSteps(direction, startMillis, endMillis, ratings[direction.getIndex()]);
         entries.stream()
+                .map(Entry::limit)
                 .filter(entry -> entry.overlaps(direction, startMillis, endMillis))
                 .sorted(Comparator.comparingLong(ScheduledLimit::watts).reversed())
                 .forEachOrdered(entry -> writeSteps(
@@ -88,6 +133,7 @@ final class LimitSchedule {
     /** Returns the entries that end after {@code nowMillis}, by start, end and direction. */
     List<ScheduledLimit> listEntries(long nowMillis) {
         return entries.stream()
+                .map(Entry::limit)
                 .filter(entry -> entry.endMillis() > nowMillis)
                 .sorted(Comparator.comparingLong(ScheduledLimit::startMillis)
                         .thenComparingLong(ScheduledLimit::endMillis)
@@ -122,20 +168,30 @@ final class LimitSchedule {
         return Objects.requireNonNull(steps.floorEntry(millis)).getValue();
     }
 
-    void transfer(Codec codec) {
+    void transfer(Codec codec, long nowMillis) {
         codec.transferMap(steps, new long[0], codec::transfer);
         entries = codec.getVersion() == 1
-                ? convertStepsToEntries()
+                ? convertStepsToEntries().stream().map(limit -> inferEntry(limit, nowMillis)).toList()
                 : codec.transferList(
                         entries,
-                        new ScheduledLimit(Direction.IMPORT, 0, 0, 0),
-                        entry -> new ScheduledLimit(
-                                codec.transfer(entry.direction() == Direction.IMPORT)
-                                        ? Direction.IMPORT
-                                        : Direction.EXPORT,
-                                codec.transfer(entry.startMillis()),
-                                codec.transfer(entry.endMillis()),
-                                codec.transfer(entry.watts())));
+                        new Entry(new ScheduledLimit(Direction.IMPORT, 0, 0, 0), 0),
+                        entry -> transferEntry(codec, entry, nowMillis));
+    }
+
+    private static Entry transferEntry(Codec codec, Entry entry, long nowMillis) {
+        ScheduledLimit limit = new ScheduledLimit(
+                codec.transfer(entry.limit().direction() == Direction.IMPORT) ? Direction.IMPORT : Direction.EXPORT,
+                codec.transfer(entry.limit().startMillis()),
+                codec.transfer(entry.limit().endMillis()),
+                codec.transfer(entry.limit().watts()));
+        return codec.getVersion() >= 3
+                ? new Entry(limit, codec.transfer(entry.requestedStartMillis()))
+                : inferEntry(limit, nowMillis);
+    }
+
+    /** Versions 1 and 2 store no requested start, so only a limit that has not begun is known to be planned. */
+    private static Entry inferEntry(ScheduledLimit limit, long nowMillis) {
+        return new Entry(limit, limit.startMillis() > nowMillis ? limit.startMillis() : 0);
     }
 
     /** Version 1 stores only the steps. Each one that differs from the rating becomes an entry. */

@@ -10,7 +10,19 @@ import org.gridmarket.core.network.ScheduledLimit;
 final class InstantLimits {
     private final long instantMillis;
     private final Direction direction;
-    private final List<ScheduledLimit> limits = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+
+    /** A limit with its requested start, and the time by which its change had executed. */
+    private record Entry(ScheduledLimit limit, long changeMillis) {
+        /** Returns whether its start may have been in the past, so that the market lists it from a later time. */
+        boolean isUnplanned() {
+            return limit.startMillis() < changeMillis;
+        }
+
+        Entry withPeriod(long startMillis, long endMillis) {
+            return new Entry(limit.withPeriod(startMillis, endMillis), changeMillis);
+        }
+    }
 
     InstantLimits(long instantMillis, Direction direction) {
         this.instantMillis = instantMillis;
@@ -24,21 +36,39 @@ final class InstantLimits {
             return;
         }
         if (change.startMillis() <= instantMillis && instantMillis < change.endMillis()) {
-            limits.removeIf(limit -> change.replace()
-                    || (limit.endMillis() == change.endMillis()
-                            && Math.max(limit.startMillis(), changeMillis)
-                                    == Math.max(change.startMillis(), changeMillis)));
+            if (change.replace()) {
+                entries.clear();
+            } else {
+                removeSuperseded(change, changeMillis);
+            }
             if (watts != ScheduledLimit.NORMAL) {
-                limits.add(new ScheduledLimit(direction, change.startMillis(), change.endMillis(), watts));
+                entries.add(new Entry(
+                        new ScheduledLimit(direction, change.startMillis(), change.endMillis(), watts), changeMillis));
             }
         } else if (change.replace()) {
-            limits.replaceAll(limit -> change.endMillis() <= instantMillis
-                    ? limit.withPeriod(Math.max(limit.startMillis(), change.endMillis()), limit.endMillis())
-                    : limit.withPeriod(limit.startMillis(), Math.min(limit.endMillis(), change.startMillis())));
+            entries.replaceAll(entry -> {
+                ScheduledLimit limit = entry.limit();
+                return change.endMillis() <= instantMillis
+                        ? entry.withPeriod(Math.max(limit.startMillis(), change.endMillis()), limit.endMillis())
+                        : entry.withPeriod(limit.startMillis(), Math.min(limit.endMillis(), change.startMillis()));
+            });
         }
     }
 
+    /** Removes the limits with the period of {@code change} or, if there is none, the unplanned ones with its remaining period. */
+    private void removeSuperseded(SetLimit change, long changeMillis) {
+        List<Entry> candidates = entries.stream()
+                .filter(entry -> entry.limit().endMillis() == change.endMillis()
+                        && Math.max(entry.limit().startMillis(), changeMillis)
+                                == Math.max(change.startMillis(), changeMillis))
+                .toList();
+        List<Entry> withSameStart = candidates.stream()
+                .filter(entry -> entry.limit().startMillis() == change.startMillis())
+                .toList();
+        entries.removeAll(withSameStart.isEmpty() ? candidates.stream().filter(Entry::isUnplanned).toList() : withSameStart);
+    }
+
     long computeWatts(long ratingWatts) {
-        return limits.stream().mapToLong(ScheduledLimit::watts).min().orElse(ratingWatts);
+        return entries.stream().mapToLong(entry -> entry.limit().watts()).min().orElse(ratingWatts);
     }
 }

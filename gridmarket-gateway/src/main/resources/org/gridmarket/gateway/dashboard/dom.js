@@ -32,7 +32,7 @@ export function getInput(id) {
 
 /**
  * Makes the children of `parent` equal to `children`. It reuses nodes, so that focus, selection and a click in
- * progress survive a refresh. Event listeners are not copied.
+ * progress survive a refresh. An element is not reused for another `data-key`. Event listeners are not copied.
  * @param {Element} parent
  * @param {Child[]} children
  */
@@ -43,7 +43,7 @@ export function updateChildren(parent, children) {
     const oldNode = oldNodes[index];
     if (!oldNode) {
       parent.append(node);
-    } else if (oldNode instanceof Element && node instanceof Element && oldNode.tagName === node.tagName) {
+    } else if (oldNode instanceof Element && node instanceof Element && isReusable(oldNode, node)) {
       updateElement(oldNode, node);
     } else if (!oldNode.isEqualNode(node)) {
       oldNode.replaceWith(node);
@@ -52,6 +52,14 @@ export function updateChildren(parent, children) {
   for (const oldNode of oldNodes.slice(nodes.length)) {
     oldNode.remove();
   }
+}
+
+/**
+ * @param {Element} target
+ * @param {Element} source
+ */
+function isReusable(target, source) {
+  return target.tagName === source.tagName && target.getAttribute("data-key") === source.getAttribute("data-key");
 }
 
 /**

@@ -21,15 +21,17 @@ export function initializeLimitDialog() {
       openDialog(target.dataset.marketId ?? "");
     }
   });
-  getElement("limit-schedule").addEventListener("click", ({ target }) => {
-    if (target instanceof HTMLButtonElement) {
+  getElement("limit-schedule").addEventListener("click", ({ target, detail: clickCount }) => {
+    // The second click of a double-click would hit the row that has moved up.
+    if (target instanceof HTMLButtonElement && clickCount <= 1) {
       const { direction, start, end } = target.dataset;
-      sendChange({ [`${direction}LimitKw`]: "normal", start, end }, "removed");
+      sendChanges(async () => [{ [`${direction}LimitKw`]: "normal", start, end }], "removed");
     }
   });
   getElement("limit-close").addEventListener("click", () => dialog.close());
   getElement("limit-has-end").addEventListener("change", updateEndInput);
   form.addEventListener("submit", submitLimit);
+  form.addEventListener("invalid", () => showOutcome("", ""), { capture: true });
 }
 
 /** @param {string} marketId */
@@ -59,14 +61,20 @@ function pollSchedule() {
 /** @param {string} marketId */
 async function loadSchedule(marketId) {
   /** @type {Limits} */
-  const schedule = await getJson(encodePath`/v1/markets/${marketId}/limits`);
+  const schedule = await getJson(getLimitsPath());
   const rows = schedule.limits.map(({ direction, limitKw, start, end }) => [
     `${formatLabel(direction)} ${formatPower(limitKw)}`,
     formatDateTime(start),
     end ? formatDateTime(end) : "No end",
     createElement(
       "button",
-      { type: "button", "data-direction": direction, "data-start": start, "data-end": end },
+      {
+        type: "button",
+        "data-key": `${direction} ${limitKw} ${start} ${end}`,
+        "data-direction": direction,
+        "data-start": start,
+        "data-end": end,
+      },
       "Remove",
     ),
   ]);
@@ -81,30 +89,63 @@ async function loadSchedule(marketId) {
 /** @param {Event} event */
 function submitLimit(event) {
   event.preventDefault();
-  const change = {
-    importLimitKw: getInput("limit-import").value || undefined,
-    exportLimitKw: getInput("limit-export").value || undefined,
-    start: readInstant("limit-start"),
-    end: readInstant("limit-end"),
-  };
-  sendChange(change, "set");
+  sendChanges(planChanges, "set");
+}
+
+/** Returns the requests for the form's values, after the operator has confirmed each limit that they would raise. */
+async function planChanges() {
+  /** @type {[Limits, {time: string}]} */
+  const [schedule, clock] = await Promise.all([getJson(getLimitsPath()), getJson("/v1/clock")]);
+  const start = readInstant("limit-start");
+  const end = readInstant("limit-end");
+  /** @param {string | null | undefined} instant */
+  const toRemainingMillis = (instant) => Math.max(Date.parse(instant ?? clock.time), Date.parse(clock.time));
+  /** @type {Map<string | undefined, object>} */
+  const changesByStart = new Map();
+  for (const direction of ["import", "export"]) {
+    const limitKw = getInput(`limit-${direction}`).value || undefined;
+    const lower = schedule.limits.find(
+      (limit) =>
+        limit.direction === direction &&
+        limit.limitKw < Number(limitKw) &&
+        toRemainingMillis(limit.start) === toRemainingMillis(start) &&
+        toRemainingMillis(limit.end) === toRemainingMillis(end),
+    );
+    if (lower && !confirm(`Raise the ${direction} limit of ${formatPower(lower.limitKw)} to ${limitKw} kW?`)) {
+      throw new Error(`the ${direction} limit of ${formatPower(lower.limitKw)} has the same period`);
+    }
+    if (limitKw) {
+      const changeStart = lower?.start ?? start;
+      const change = { ...changesByStart.get(changeStart), [`${direction}LimitKw`]: limitKw, start: changeStart, end };
+      changesByStart.set(changeStart, change);
+    }
+  }
+  return changesByStart.size > 0 ? [...changesByStart.values()] : [{ start, end }];
+}
+
+function getLimitsPath() {
+  return encodePath`/v1/markets/${dialog.dataset.marketId ?? ""}/limits`;
 }
 
 /**
- * @param {object} change
+ * @param {() => Promise<object[]>} listChanges
  * @param {"set" | "removed"} result
  */
-async function sendChange(change, result) {
+async function sendChanges(listChanges, result) {
   showOutcome("", "");
   form.inert = true;
+  let sentCount = 0;
   try {
-    await postJson(encodePath`/v1/markets/${dialog.dataset.marketId ?? ""}/limits`, change);
+    for (const change of await listChanges()) {
+      await postJson(getLimitsPath(), change);
+      sentCount++;
+    }
     getInput("limit-import").value = "";
     getInput("limit-export").value = "";
     showOutcome(`The limit is ${result}.`, "");
     pollSchedule();
   } catch (error) {
-    const outcomeUnknown = hasStatus(error, 0) || hasStatus(error, 503);
+    const outcomeUnknown = sentCount > 0 || hasStatus(error, 0) || hasStatus(error, 503);
     showOutcome("", `The limit ${outcomeUnknown ? "may or may not be" : "is not"} ${result}: ${describeError(error)}`);
   } finally {
     form.inert = false;
