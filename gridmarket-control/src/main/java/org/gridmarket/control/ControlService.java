@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import com.google.protobuf.ByteString;
 import com.google.common.base.Suppliers;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -130,10 +131,13 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void createToken(TokenScope scope, StreamObserver<CreateTokenResponse> observer) {
         runOperatorCall(observer, markets -> {
-            String secret = Tokens.generateSecret();
+            ByteString seed = Objects.requireNonNullElse(ChangeTickets.findCurrent(), ChangeTicket.getDefaultInstance())
+                    .getSecretSeed();
+            boolean isRepeatable = !seed.isEmpty();
+            String secret = isRepeatable ? Tokens.deriveSecret(seed) : Tokens.generateSecret();
             Token token = Tokens.createToken(scope, secret);
             ControlView latest = changeToken(scope.getName(), view -> ControlChanges.createToken(view, token));
-            if (!Objects.equals(token, latest.findToken(scope.getName()))) {
+            if (!isRepeatable && !Objects.equals(token, latest.findToken(scope.getName()))) {
                 throw new InvalidInputException("token '" + scope.getName()
                         + "' was created by an attempt whose answer was lost; revoke it, and create it again");
             }
@@ -175,7 +179,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                     - changes.computeCurrentAge(control.getView()).toNanos();
             GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get())
                     .withOrigin(new ChangeOrigin(startNanos, context::isCancelled));
-            MarketAdministration markets = new MarketAdministration(control, proposer, callerClient.getOperations());
+            MarketAdministration markets = new MarketAdministration(control, proposer, callerClient);
             return CompletableFuture.supplyAsync(
                     () -> runBlocking(call, markets), context.fixedContextExecutor(executor));
         });

@@ -1,5 +1,8 @@
 package org.gridmarket.control;
 
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.GridClient;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +32,12 @@ final class MarketAdministration {
 
     private final ControlPlane control;
     private final ControlProposer proposer;
-    private final Operations operations;
+    private final GridClient client;
 
-    MarketAdministration(ControlPlane control, ControlProposer proposer, Operations operations) {
+    MarketAdministration(ControlPlane control, ControlProposer proposer, GridClient client) {
         this.control = control;
         this.proposer = proposer;
-        this.operations = operations;
+        this.client = client;
     }
 
     /** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
@@ -68,14 +71,25 @@ final class MarketAdministration {
                 .entrySet().stream()
                         .map(entry -> new BaseLoad(entry.getKey(), entry.getValue()))
                         .toList();
+        long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
+        baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
         List<Operation> setup = List.of(
                 new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of()),
                 new Operation.SetBaseLoad(feeder.id(), baseLoads),
                 new Operation.OpenMarket(feeder.id()));
         ControlView placed =
                 proposer.updateState(view -> ControlChanges.addFeeder(view, MarketDefinitions.fromNode(feeder, 0)));
-        Futures.await(operations.applyAll(setup));
-        Futures.await(operations.apply(new Operation.AddChild(request.getParentId(), feeder.id())));
+        try {
+            Futures.await(client.getOperations().applyAll(setup));
+            Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
+        } catch (InvalidInputException | ClientException exception) {
+            // Any other status would state that nothing has changed.
+            throw Status.UNAVAILABLE
+                    .withDescription("feeder '" + feeder.id() + "' is placed but may not be attached, so repeat the call: "
+                            + exception.getMessage())
+                    .withCause(exception)
+                    .asRuntimeException();
+        }
         return placed;
     }
 

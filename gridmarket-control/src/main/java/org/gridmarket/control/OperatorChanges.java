@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import org.gridmarket.protocol.access.Tokens;
 import io.grpc.Context;
 import io.grpc.Status;
 import java.time.Duration;
@@ -26,7 +27,9 @@ public final class OperatorChanges {
 
     ChangeTicket issueTicket(long ageMillis) throws InterruptedException {
         long startMillis = shards.computeChangeStartMillis(ageMillis);
-        return ChangeTickets.createTicket(proposer.readLatestView().getVersion(), startMillis);
+        return ChangeTickets.createTicket(proposer.readLatestView().getVersion(), startMillis).toBuilder()
+                .setSecretSeed(Tokens.generateSeed())
+                .build();
     }
 
     /** Returns the real time since the operator made the change of the current gRPC call. */
@@ -45,7 +48,7 @@ public final class OperatorChanges {
             ChangeTickets.checkNotCancelled(Context.current());
         }
         ChangeRecord record = ChangeRecord.newBuilder()
-                .setTicket(ticket)
+                .setTicket(ticket.toBuilder().clearSecretSeed())
                 .addAllSubjects(subjects)
                 .build();
         return proposer.updateState(view -> planChange(view, record, planner));

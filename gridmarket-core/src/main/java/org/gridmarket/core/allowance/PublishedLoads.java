@@ -13,7 +13,6 @@ import org.gridmarket.core.state.Codec;
 /** The base load that an operator has published for one node, and the load to assume where it is missing. It is immutable. */
 final class PublishedLoads {
     private static final long MISSING = Long.MIN_VALUE;
-    private static final long MAX_PERIOD_COUNT = Limits.MAX_FORECAST_DAYS * 48L;
 
     /** A week of past values covers the peaks of working days and weekends. */
     private static final long RETAINED_PERIOD_COUNT = 7 * 48L;
@@ -45,11 +44,7 @@ final class PublishedLoads {
         long end = isEmpty() ? 0 : watts.getEndPeriod();
         for (BaseLoad load : loads) {
             long period = load.startMillis() / BaseLoad.PERIOD_MILLIS;
-            if (period - nowPeriod >= MAX_PERIOD_COUNT) {
-                throw new InvalidInputException("base load start " + Instant.ofEpochMilli(load.startMillis())
-                        + " is more than " + Limits.MAX_FORECAST_DAYS + " days after the market time "
-                        + Instant.ofEpochMilli(nowMillis));
-            }
+            load.checkLeadTime(nowMillis);
             earliest = Math.min(earliest, period);
             end = Math.max(end, period + 1);
         }

@@ -16,4 +16,12 @@ public record BaseLoad(long startMillis, long watts) {
         }
         Limits.checkPower("base load", watts, -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
     }
+
+    /** Throws {@link InvalidInputException} if the half hour is too far after {@code marketMillis} to be stored. */
+    public void checkLeadTime(long marketMillis) {
+        if (startMillis / PERIOD_MILLIS - marketMillis / PERIOD_MILLIS >= Limits.MAX_FORECAST_DAYS * 48L) {
+            throw new InvalidInputException("base load start " + Instant.ofEpochMilli(startMillis) + " is more than "
+                    + Limits.MAX_FORECAST_DAYS + " days after the market time " + Instant.ofEpochMilli(marketMillis));
+        }
+    }
 }

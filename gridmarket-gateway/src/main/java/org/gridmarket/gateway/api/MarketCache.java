@@ -1,5 +1,8 @@
 package org.gridmarket.gateway.api;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +34,26 @@ final class MarketCache {
     private final Map<Integer, ShardEntry> entriesByShardId = new ConcurrentHashMap<>();
 
     /** {@code marketsByShardId} omits the shards that did not answer. */
-    record Listing(RoutingTable table, Map<Integer, List<MarketOverview>> marketsByShardId) {}
+    record Listing(RoutingTable table, Map<Integer, List<MarketOverview>> marketsByShardId) {
+        /** Returns the markets that no list has: their shard did not answer, or they moved or were added meanwhile. */
+        List<RoutingTable.Market> listUnavailableMarkets() {
+            Set<String> listedIds = marketsByShardId.values().stream()
+                    .flatMap(List::stream)
+                    .map(market -> market.node().id())
+                    .collect(Collectors.toSet());
+            return table.markets().values().stream()
+                    .filter(market -> !listedIds.contains(market.id()))
+                    .toList();
+        }
+
+        /** Returns the shards whose list is missing or incomplete, in ascending order. */
+        List<Integer> listUnavailableShardIds() {
+            Set<Integer> shardIds = new TreeSet<>(table.shards().keySet());
+            shardIds.removeAll(marketsByShardId.keySet());
+            listUnavailableMarkets().forEach(market -> shardIds.add(market.shardId()));
+            return List.copyOf(shardIds);
+        }
+    }
 
     /** The caller must already be authorized to read all markets. */
     CompletableFuture<Listing> getListing(Queries queries) {

@@ -18,7 +18,7 @@ import org.gridmarket.gateway.http.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Filters, sorts and pages the markets of all shards. The markets of a shard that did not answer follow the others,
+ * Filters, sorts and pages the markets of all shards. The markets that no shard has listed follow the others,
  * with only what the routing table knows of them.
  */
 final class MarketSearch {
@@ -76,8 +76,6 @@ final class MarketSearch {
     Page createPage(MarketCache.Listing listing) {
         RoutingTable table = listing.table();
         Set<String> pathIds = pathEndId == null ? Set.of() : Set.copyOf(table.listPathIds(pathEndId));
-        Set<Integer> unavailableShardIds = new TreeSet<>(table.shards().keySet());
-        unavailableShardIds.removeAll(listing.marketsByShardId().keySet());
         // A market that has just moved may be in the cached lists of two shards.
         Set<String> matchedIds = new HashSet<>();
         List<MarketOverview> matches = listing.marketsByShardId().values().stream()
@@ -91,9 +89,8 @@ final class MarketSearch {
                 .filter(market -> matchedIds.add(market.node().id()))
                 .sorted(createOrder(listing))
                 .toList();
-        List<UnavailableMarket> unavailableMatches = table.markets().values().stream()
-                .filter(market -> unavailableShardIds.contains(market.shardId())
-                        && matchesNode(market.id(), market.parentId(), market.kind(), pathIds))
+        List<UnavailableMarket> unavailableMatches = listing.listUnavailableMarkets().stream()
+                .filter(market -> matchesNode(market.id(), market.parentId(), market.kind(), pathIds))
                 .map(market -> new UnavailableMarket(market.id(), market.parentId(), market.kind()))
                 .sorted(Comparator.comparing(UnavailableMarket::marketId, IdOrder::compareIds))
                 .toList();
@@ -106,7 +103,7 @@ final class MarketSearch {
         return new Page(
                 matches.size(),
                 markets,
-                List.copyOf(unavailableShardIds),
+                listing.listUnavailableShardIds(),
                 unavailableMatches.size(),
                 unavailableMarkets);
     }

@@ -290,7 +290,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: setLimits
-      summary: Schedules a limit, which supersedes the one with the same period. Where limits overlap, the lowest applies.
+      summary: Schedules a limit, which supersedes at most one with the same period. Where limits overlap, the lowest applies.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LimitChange"}}}
@@ -772,8 +772,8 @@ components:
       required: [matchCount, markets, unavailableShardIds, unavailableMatchCount, unavailableMarkets]
       properties:
         matchCount: {type: integer}
-        unavailableShardIds: {type: array, items: {type: integer}, description: "The shards that did not answer."}
-        unavailableMatchCount: {type: integer, description: "How many of their markets may match."}
+        unavailableShardIds: {type: array, items: {type: integer}, description: "The shards that did not answer, or whose answer lacks a market that is moving or new."}
+        unavailableMatchCount: {type: integer, description: "How many of the missing markets may match."}
         unavailableMarkets:
           description: Those markets. In paging they follow all the others.
           type: array

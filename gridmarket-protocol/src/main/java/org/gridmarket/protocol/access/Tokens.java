@@ -27,9 +27,19 @@ public final class Tokens {
     private Tokens() {}
 
     public static String generateSecret() {
+        return deriveSecret(generateSeed());
+    }
+
+    public static ByteString generateSeed() {
         byte[] bytes = new byte[SECRET_BYTES];
         RANDOM.nextBytes(bytes);
-        return SECRET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+        return ByteString.copyFrom(bytes);
+    }
+
+    /** Returns the secret for a result of {@link #generateSeed}. */
+    public static String deriveSecret(ByteString seed) {
+        Limits.checkRange("secret_seed size in bytes", seed.size(), SECRET_BYTES, SECRET_BYTES);
+        return SECRET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(seed.toByteArray());
     }
 
     public static Metadata createHeaders(String secret) {

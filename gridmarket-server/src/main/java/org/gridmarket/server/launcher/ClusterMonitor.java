@@ -1,5 +1,10 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.network.NetworkNode;
+import java.util.Objects;
+import java.util.Map;
+import java.util.TreeSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,24 +107,47 @@ public final class ClusterMonitor {
         pollUntilNoProblems(() -> requestStatus(client), check);
     }
 
-    /** Waits until every market quotes whose root quotes or is in {@code suppliedRootIds}. */
+    /**
+     * Waits until every market quotes whose root quotes or is in {@code suppliedRootIds}. A feeder whose addition was
+     * interrupted cannot quote, so it only gets a warning.
+     */
     public List<MarketOverview> awaitQuotes(Set<String> suppliedRootIds) throws InterruptedException {
-        return pollUntilNoProblems(client.getQueries()::listMarkets, markets -> {
+        Set<String> unattachedIds = new TreeSet<>();
+        List<MarketOverview> overviews = pollUntilNoProblems(client.getQueries()::listMarkets, markets -> {
             Network network =
                     new Network(markets.stream().map(MarketOverview::node).toList());
             Set<String> quotingIds = markets.stream()
                     .filter(MarketOverview::quoting)
                     .map(market -> market.node().id())
                     .collect(Collectors.toSet());
+            unattachedIds.clear();
+            unattachedIds.addAll(listUnattachedIds(markets, quotingIds));
             List<String> problems = new ArrayList<>();
             for (MarketOverview market : markets) {
                 String rootId = network.getRootId(market.node().id());
-                if (!market.quoting() && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
+                if (!market.quoting() && !unattachedIds.contains(market.node().id()) && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
                     problems.add("market '" + market.node().id() + "' does not quote");
                 }
             }
             return problems;
         });
+        unattachedIds.forEach(id -> LOGGER.warn("Feeder '{}' is not attached to its parent; repeat add-feeder", id));
+        return overviews;
+    }
+
+    /** Returns the markets without quotes that their quoting parent does not have as a child. */
+    private List<String> listUnattachedIds(List<MarketOverview> markets, Set<String> quotingIds) {
+        List<NetworkNode> nodes = markets.stream()
+                .map(MarketOverview::node)
+                .filter(node -> !quotingIds.contains(node.id()) && quotingIds.contains(node.parentId()))
+                .toList();
+        Map<String, MarketDetail> parentsById = Futures.await(Futures.gather(
+                nodes.stream().map(NetworkNode::parentId).collect(Collectors.toSet()),
+                client.getQueries()::getMarket));
+        return nodes.stream()
+                .filter(node -> !Objects.requireNonNull(parentsById.get(node.parentId())).childIds().contains(node.id()))
+                .map(NetworkNode::id)
+                .toList();
     }
 
     private <T> T pollUntilNoProblems(Supplier<CompletableFuture<T>> query, Function<T, List<String>> check)

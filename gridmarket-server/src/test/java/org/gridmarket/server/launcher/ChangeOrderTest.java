@@ -1,5 +1,7 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.protocol.control.CreateTokenResponse;
+import org.gridmarket.protocol.control.TokenScope;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +141,28 @@ class ChangeOrderTest {
 
         assertThatThrownBy(() -> setting.writeValue(proxy, 100).join()).hasMessageContaining("abandoned");
         assertThat(setting.readValue()).isEqualTo(30);
+    }
+
+    @Test
+    void retryOfATokenCreationReturnsTheSecret() throws InterruptedException {
+        Obstruction obstruction = new Obstruction((method, headers) -> method.equals("CreateToken"), true);
+        TokenScope scope = TokenScope.newBuilder()
+                .setName("retried")
+                .setRole(TokenScope.Role.OPERATOR)
+                .build();
+        try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                .withChannelCustomizer(channel -> channel.intercept(obstruction)))) {
+            CompletableFuture<CreateTokenResponse> creation =
+                    client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope);
+            obstruction.firstFailure.await();
+            obstruction.active = false;
+
+            ClusterMaintenance holder =
+                    new ClusterMaintenance(operator.withToken(creation.join().getSecret()));
+            assertThat(holder.readState().getChanges().getRecordsList())
+                    .isNotEmpty()
+                    .allMatch(record -> record.getTicket().getSecretSeed().isEmpty());
+        }
     }
 
     @Test

@@ -1,0 +1,14 @@
+# A change of one limit deleted a planned outage
+
+- **Found by** an independent test of the dashboard.
+- **Symptom.** Removing one of two begun limits with the same end removed both, and 36 kW was sold under 0 kW. So did a double-click
+  on Remove, and a higher limit with the default period.
+- **Cause.** A limit was identified by its remaining period, which limits with different starts share once they have begun. The
+  dialog reused a row's button for the row that moved up, and raised a limit without asking.
+- **Fix.** The schedule stores the requested start. A call supersedes at most one limit: that with its start, or else one that was
+  not planned ahead, so a client that posts its present limit repeatedly behaves as before. A removal that selects nothing, beside
+  a limit with the same remaining period, is refused. The dialog ignores a second click, never reuses a Remove button, and asks
+  before it raises a limit. `audit` follows the new rule.
+- **Tests.** `OverlappingLimitsTest` and `LimitDialogTest`. Both fail without the fix.
+- **Cost.** Eight bytes per stored limit. Raising or removing a planned limit that has begun needs its start, or `replace`. Older
+  snapshots lack the requested start, so a limit that began before the upgrade counts as unplanned.
