@@ -1,7 +1,7 @@
 package org.gridmarket.control;
 
-import com.google.protobuf.ByteString;
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -21,6 +21,7 @@ import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeSubjects;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ChangeResponse;

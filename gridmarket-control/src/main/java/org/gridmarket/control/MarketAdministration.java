@@ -1,15 +1,14 @@
 package org.gridmarket.control;
 
-import org.gridmarket.client.ClientException;
-import org.gridmarket.client.GridClient;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
-import org.gridmarket.client.Operations;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -85,8 +84,8 @@ final class MarketAdministration {
         } catch (InvalidInputException | ClientException exception) {
             // Any other status would state that nothing has changed.
             throw Status.UNAVAILABLE
-                    .withDescription("feeder '" + feeder.id() + "' is placed but may not be attached, so repeat the call: "
-                            + exception.getMessage())
+                    .withDescription("feeder '" + feeder.id()
+                            + "' is placed but may not be attached, so repeat the call: " + exception.getMessage())
                     .withCause(exception)
                     .asRuntimeException();
         }

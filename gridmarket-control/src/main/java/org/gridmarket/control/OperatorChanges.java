@@ -1,11 +1,11 @@
 package org.gridmarket.control;
 
-import org.gridmarket.protocol.access.Tokens;
 import io.grpc.Context;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.ControlChange;

@@ -1,14 +1,14 @@
 package org.gridmarket.core.allowance;
 
-import org.gridmarket.core.InvalidInputException;
-import java.util.Optional;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
@@ -76,10 +76,12 @@ final class LimitSchedule {
         superseded.ifPresent(merged::remove);
         if (limit.watts() != ScheduledLimit.NORMAL) {
             // A planned limit keeps its start, by which later requests select it.
-            long listedStartMillis = superseded.filter(Entry::isPlanned).isPresent() ? limit.startMillis() : startMillis;
+            long listedStartMillis =
+                    superseded.filter(Entry::isPlanned).isPresent() ? limit.startMillis() : startMillis;
             merged.add(new Entry(limit.withPeriod(listedStartMillis, endMillis), limit.startMillis()));
         }
-        merged.removeIf(entry -> entry.limit().endMillis() <= Math.max(entry.limit().startMillis(), nowMillis));
+        merged.removeIf(
+                entry -> entry.limit().endMillis() <= Math.max(entry.limit().startMillis(), nowMillis));
         return merged;
     }
 
@@ -171,7 +173,9 @@ final class LimitSchedule {
     void transfer(Codec codec, long nowMillis) {
         codec.transferMap(steps, new long[0], codec::transfer);
         entries = codec.getVersion() == 1
-                ? convertStepsToEntries().stream().map(limit -> inferEntry(limit, nowMillis)).toList()
+                ? convertStepsToEntries().stream()
+                        .map(limit -> inferEntry(limit, nowMillis))
+                        .toList()
                 : codec.transferList(
                         entries,
                         new Entry(new ScheduledLimit(Direction.IMPORT, 0, 0, 0), 0),

@@ -1,12 +1,9 @@
 package org.gridmarket.core.allowance;
 
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
-import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.state.Codec;
 

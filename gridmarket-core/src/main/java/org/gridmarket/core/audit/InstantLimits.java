@@ -65,7 +65,10 @@ final class InstantLimits {
         List<Entry> withSameStart = candidates.stream()
                 .filter(entry -> entry.limit().startMillis() == change.startMillis())
                 .toList();
-        entries.removeAll(withSameStart.isEmpty() ? candidates.stream().filter(Entry::isUnplanned).toList() : withSameStart);
+        entries.removeAll(
+                withSameStart.isEmpty()
+                        ? candidates.stream().filter(Entry::isUnplanned).toList()
+                        : withSameStart);
     }
 
     long computeWatts(long ratingWatts) {

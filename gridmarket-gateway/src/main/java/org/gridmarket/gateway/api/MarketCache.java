@@ -1,16 +1,16 @@
 package org.gridmarket.gateway.api;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Queries;
 import org.gridmarket.client.RoutingTable;

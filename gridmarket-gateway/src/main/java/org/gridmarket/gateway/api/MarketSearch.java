@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.network.NodeKind;

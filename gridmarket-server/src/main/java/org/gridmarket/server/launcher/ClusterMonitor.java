@@ -1,14 +1,12 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.view.MarketDetail;
-import org.gridmarket.core.network.NetworkNode;
-import java.util.Objects;
-import java.util.Map;
-import java.util.TreeSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,6 +15,8 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -125,7 +125,9 @@ public final class ClusterMonitor {
             List<String> problems = new ArrayList<>();
             for (MarketOverview market : markets) {
                 String rootId = network.getRootId(market.node().id());
-                if (!market.quoting() && !unattachedIds.contains(market.node().id()) && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
+                if (!market.quoting()
+                        && !unattachedIds.contains(market.node().id())
+                        && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
                     problems.add("market '" + market.node().id() + "' does not quote");
                 }
             }
@@ -142,10 +144,11 @@ public final class ClusterMonitor {
                 .filter(node -> !quotingIds.contains(node.id()) && quotingIds.contains(node.parentId()))
                 .toList();
         Map<String, MarketDetail> parentsById = Futures.await(Futures.gather(
-                nodes.stream().map(NetworkNode::parentId).collect(Collectors.toSet()),
-                client.getQueries()::getMarket));
+                nodes.stream().map(NetworkNode::parentId).collect(Collectors.toSet()), client.getQueries()::getMarket));
         return nodes.stream()
-                .filter(node -> !Objects.requireNonNull(parentsById.get(node.parentId())).childIds().contains(node.id()))
+                .filter(node -> !Objects.requireNonNull(parentsById.get(node.parentId()))
+                        .childIds()
+                        .contains(node.id()))
                 .map(NetworkNode::id)
                 .toList();
     }

@@ -1,7 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.protocol.control.CreateTokenResponse;
-import org.gridmarket.protocol.control.TokenScope;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,11 +27,13 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.CreateTokenResponse;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.PauseReference;
+import org.gridmarket.protocol.control.TokenScope;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
