@@ -27,4 +27,9 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
     public boolean isClockStarted() {
         return cache.getView().getState().getLoad().getPhase() == Load.Phase.LOADED;
     }
+
+    @Override
+    public boolean isUpgradePending() {
+        return cache.getView().isUpgradePending();
+    }
 }

@@ -1,5 +1,8 @@
 package org.gridmarket.control;
 
+import org.jspecify.annotations.Nullable;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.market.MarketShard;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -151,6 +154,7 @@ public final class ControlPlane implements AutoCloseable {
         DiskSpace disk = shardHost.getDiskSpace();
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
                 .setPaused(isPaused())
+                .setRulesVersion(MarketShard.RULES_VERSION)
                 .setDiskFreeBytes(disk.freeBytes())
                 .setDiskTotalBytes(disk.totalBytes())
                 .setDiskState(disk.getState())
@@ -194,6 +198,17 @@ public final class ControlPlane implements AutoCloseable {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
         replaceDeadNodes(logs);
+        completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
+    }
+
+    private void completeUpgradeIfReady(@Nullable ReplicatedLog<?> controlLog) throws InterruptedException {
+        if (getView().isUpgradePending()
+                && controlLog != null
+                && controlLog.isElected()
+                && UpgradeGate.isClusterReady(collectStatus().join())) {
+            LOGGER.info("Every shard can run rules version {}, so the upgrade completes", MarketShard.RULES_VERSION);
+            createProposer().updateStateWithoutPropagationWait(UpgradeGate::completeUpgrade);
+        }
     }
 
     private void reconcileParameters() throws InterruptedException {

@@ -53,6 +53,7 @@ public final class ControlProposer {
         for (ControlChange change = planner.apply(view);
                 !change.equals(ControlChanges.NONE);
                 change = planner.apply(view)) {
+            UpgradeGate.checkChange(view, change);
             view = commitChange(change);
         }
         return view;

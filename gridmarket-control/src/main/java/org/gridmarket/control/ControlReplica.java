@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * them without changing the meaning of old entries.
  */
 final class ControlReplica {
+    private static final int ENTRY_FORMAT_VERSION = 1;
+
     private final ReplicatedLog<CompletableFuture<Void>> log;
     private final Machine machine;
 
@@ -39,7 +41,7 @@ final class ControlReplica {
     /** Completes when the cache reflects the log up to {@code change}, whether or not its base version matched. */
     CompletableFuture<Void> proposeChange(ControlChange change) {
         ByteBuffer entry = ByteBuffer.allocate(1 + change.getSerializedSize());
-        entry.put((byte) ControlView.FORMAT_VERSION).put(change.toByteArray()).flip();
+        entry.put((byte) ENTRY_FORMAT_VERSION).put(change.toByteArray()).flip();
         CompletableFuture<Void> applied = new CompletableFuture<>();
         log.append(entry, machine.leaderTerm, applied);
         return applied;
@@ -71,7 +73,7 @@ final class ControlReplica {
                 throws IOException {
             ByteBuffer entry = data.duplicate();
             int formatVersion = entry.get();
-            if (formatVersion != ControlView.FORMAT_VERSION) {
+            if (formatVersion != ENTRY_FORMAT_VERSION) {
                 throw new IOException("control entry " + index + " has the unknown format version " + formatVersion);
             }
             skipLostVersions(term);

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import org.gridmarket.core.market.MarketShard;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control state, with indexes. */
 public final class ControlView {
-    public static final int FORMAT_VERSION = 1;
+    /** A state of version 1 keeps it until its upgrade completes. From then on, an earlier release refuses to start. */
+    public static final int FORMAT_VERSION = 2;
+
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
     private static final int MAX_CHANGE_LEDGER_ENTRIES = 4096;
@@ -40,9 +43,9 @@ public final class ControlView {
     private final Map<ByteString, Caller> callersBySecretHash;
 
     public ControlView(ControlState state) {
-        if (state.getFormatVersion() != FORMAT_VERSION) {
+        if (state.getFormatVersion() < 1 || state.getFormatVersion() > FORMAT_VERSION) {
             throw new IllegalStateException("the control state has format version " + state.getFormatVersion()
-                    + "; this release reads version " + FORMAT_VERSION);
+                    + "; this release reads up to version " + FORMAT_VERSION);
         }
         this.state = state;
         membersById = indexByKey(state.getMembersList(), Member::getId);
@@ -67,6 +70,9 @@ public final class ControlView {
             ChangeLedger changes = createChangeLedger();
             changes.addRecord(change.getRecord());
             next.setChanges(changes.captureState());
+        }
+        if (change.getRulesVersion() > 0) {
+            next.setRulesVersion(change.getRulesVersion()).setFormatVersion(FORMAT_VERSION);
         }
         next.setResumeCount(Math.max(state.getResumeCount(), change.getResumeCount()));
         return new ControlView(next.setVersion(getVersion() + 1)
@@ -99,6 +105,11 @@ public final class ControlView {
 
     public long getVersion() {
         return state.getVersion();
+    }
+
+    /** Returns whether some shard may still need the earlier release, which must then be able to read all data. */
+    public boolean isUpgradePending() {
+        return state.getRulesVersion() < MarketShard.RULES_VERSION;
     }
 
     public @Nullable Member findMember(String nodeId) {

@@ -67,6 +67,9 @@ public final class StatusReports {
             if (leaderNode.getParameterHashesOrDefault(shard.getId(), parameterHash) != parameterHash) {
                 status.addProblems(OUTDATED_PARAMETERS);
             }
+            if (view.isUpgradePending() && shard.getId() != CellLayout.CONTROL_SHARD_ID) {
+                status.addProblems(UpgradeGate.PENDING_UPGRADE);
+            }
             cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();

@@ -63,7 +63,7 @@ final class RaftNode<C> {
         this.endpoint = new RaftEndpoint(context, node, gate, stateMachine::getStandbyNodeId, this::hasDeferredEntries);
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
-        this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver);
+        this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
         this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag(), backoff);
     }
 

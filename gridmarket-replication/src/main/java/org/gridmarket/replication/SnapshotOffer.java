@@ -14,17 +14,19 @@ final class SnapshotOffer {
 
     private final SnapshotStore store;
     private final StateMachineDriver<?> driver;
+    private final int rulesVersion;
     private @Nullable StoredSnapshot pinnedSnapshot;
     private volatile long lastUseNanos;
 
-    SnapshotOffer(SnapshotStore store, StateMachineDriver<?> driver) {
+    SnapshotOffer(SnapshotStore store, StateMachineDriver<?> driver, int rulesVersion) {
         this.store = store;
         this.driver = driver;
+        this.rulesVersion = rulesVersion;
     }
 
     /** Offers a recent snapshot, or starts one, unless the peer can apply its missing entries about as quickly. */
     synchronized void answerInquiry(SnapshotInquiry inquiry, ProbeReport.Builder report) {
-        if (!driver.isReplaySlow(inquiry.getOwnIndex())) {
+        if (!driver.isReplaySlow(inquiry.getOwnIndex()) && !hasOtherRulesAfter(inquiry.getOwnIndex())) {
             return;
         }
         long latestIndex = store.getLatestPosition().index();
@@ -38,6 +40,12 @@ final class SnapshotOffer {
         pinnedSnapshot = Objects.requireNonNull(store.pinLatest());
         report.setOfferedSnapshotIndex(pinnedSnapshot.getPosition().index());
         recordUse();
+    }
+
+    /** A peer refuses the entries of other rules, however few they are. */
+    private boolean hasOtherRulesAfter(long index) {
+        StoredSnapshot latest = store.getLatest();
+        return latest != null && index < latest.findReplayBaseIndex(rulesVersion);
     }
 
     void recordUse() {

@@ -63,6 +63,11 @@ public interface StateMachine<C> {
         return null;
     }
 
+    /** Returns whether a snapshot may be written now. A request for one fails otherwise. */
+    default boolean allowsSnapshot() {
+        return true;
+    }
+
     /** Captures the state after the last applied entry. Must be quick: slow work belongs in the returned task. */
     SnapshotTask captureSnapshot() throws IOException;
 

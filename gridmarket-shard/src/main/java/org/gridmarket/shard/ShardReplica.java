@@ -371,6 +371,11 @@ public final class ShardReplica {
         }
 
         @Override
+        public boolean allowsSnapshot() {
+            return !node.routing().isUpgradePending();
+        }
+
+        @Override
         public SnapshotTask captureSnapshot() {
             return new SnapshotWriter(
                     Objects.requireNonNull(state),

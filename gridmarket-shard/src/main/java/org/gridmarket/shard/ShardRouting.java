@@ -17,4 +17,9 @@ public interface ShardRouting {
 
     /** Returns whether the cluster is loaded. Until then a simulated clock stays at its start. */
     boolean isClockStarted();
+
+    /** Returns whether the earlier release may still be needed, so that no entry or snapshot of this one may be written. */
+    default boolean isUpgradePending() {
+        return false;
+    }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.core.market.MarketShard;
 import com.google.common.net.InetAddresses;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ public record ClusterSpecification(
                 .build();
         return ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
+.setRulesVersion(MarketShard.RULES_VERSION)
                 .setClusterId(UUID.randomUUID().toString())
                 .setVersion(1)
                 .setClock(Clock.newBuilder()

@@ -1,5 +1,6 @@
 package org.gridmarket.control.rebalancing;
 
+import org.gridmarket.core.market.MarketShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -76,6 +77,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     SimulatedCluster(Path directory) throws IOException {
         ControlState.Builder state = ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
+.setRulesVersion(MarketShard.RULES_VERSION)
                 .setVersion(1)
                 .setLoad(Load.newBuilder().setPhase(Load.Phase.LOADED));
         MARKET_IDS.forEach(

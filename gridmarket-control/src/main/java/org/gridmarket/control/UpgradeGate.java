@@ -1,0 +1,64 @@
+package org.gridmarket.control;
+
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.ShardStatus;
+
+/**
+ * Decides when an upgrade completes. Until then the release writes nothing that the earlier one cannot read, so the
+ * operator can return to that one if a shard has entries of its rules after the last snapshot.
+ */
+final class UpgradeGate {
+    static final String PENDING_UPGRADE =
+            "the upgrade waits until every shard can run rules version " + MarketShard.RULES_VERSION;
+
+    private UpgradeGate() {}
+
+    /** Returns whether no node runs another release, and a majority of each shard has applied its whole log. */
+    static boolean isClusterReady(ClusterStatus status) {
+        List<NodeStatus> nodes =
+                status.getNodesList().stream().filter(NodeStatus::getReachable).toList();
+        Map<Integer, List<ReplicaReport>> reportsByShardId = nodes.stream()
+                .flatMap(node -> node.getReplicasList().stream())
+                .collect(Collectors.groupingBy(ReplicaReport::getShardId));
+        return nodes.stream().allMatch(node -> node.getRulesVersion() == MarketShard.RULES_VERSION)
+                && status.getShardsList().stream()
+                        .map(ShardStatus::getAssignment)
+                        .allMatch(shard -> shard.getForming()
+                                || isShardReady(reportsByShardId.getOrDefault(shard.getId(), List.of())));
+    }
+
+    /** A replica outside the majority copies a snapshot from the follower within it. */
+    private static boolean isShardReady(List<ReplicaReport> reports) {
+        return reports.stream().filter(ReplicaReport::getLeader).anyMatch(leader -> {
+            long readyCount = reports.stream()
+                    .filter(report -> report.getWaitingFor().isEmpty()
+                            && report.getTerm() == leader.getTerm()
+                            && report.getAppliedIndex() >= leader.getAppliedIndex())
+                    .count();
+            return 2 * readyCount > leader.getMemberNodeIdsCount();
+        });
+    }
+
+    static ControlChange completeUpgrade(ControlView view) {
+        return view.isUpgradePending()
+                ? ControlChanges.startChange(view)
+                        .setRulesVersion(MarketShard.RULES_VERSION)
+                        .build()
+                : ControlChanges.NONE;
+    }
+
+    /** Throws {@code UNAVAILABLE} during an upgrade if {@code change} needs the market shards or the new parameters. */
+    static void checkChange(ControlView view, ControlChange change) {
+        if (view.isUpgradePending() && (change.hasParameters() || change.hasLoad() || change.getMarketsCount() > 0)) {
+            throw Status.UNAVAILABLE.withDescription(PENDING_UPGRADE).asRuntimeException();
+        }
+    }
+}
