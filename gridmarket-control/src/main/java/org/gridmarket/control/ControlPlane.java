@@ -1,8 +1,5 @@
 package org.gridmarket.control;
 
-import org.jspecify.annotations.Nullable;
-import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.core.market.MarketShard;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,6 +13,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
@@ -28,6 +27,7 @@ import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.gridmarket.control;
 
-import org.gridmarket.core.market.MarketShard;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeLedger;
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class ControlView {
     /** A state of version 1 keeps it until its upgrade completes. From then on, an earlier release refuses to start. */
     public static final int FORMAT_VERSION = 2;
-
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
     private static final int MAX_CHANGE_LEDGER_ENTRIES = 4096;

@@ -198,7 +198,7 @@ final class RaftNode<C> {
                 .setApplyCostNanos(driver.getApplyCostNanos())
                 .setHasDeferredEntries(hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());
-        if (request.hasSnapshotInquiry()) {
+        if (request.hasSnapshotInquiry() && !stateMachine.isDisputed()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
         }
         return report.build();
@@ -265,6 +265,9 @@ final class RaftNode<C> {
         }
         if (leaderId == null) {
             return "a majority of " + members + " to elect a leader";
+        }
+        if (stateMachine.isDisputed()) {
+            return "a peer to confirm its state, which differs from another replica's";
         }
         return endpoint.isLagging() ? "a snapshot or missed entries from " + leaderId : "";
     }

@@ -63,6 +63,11 @@ public interface StateMachine<C> {
         return null;
     }
 
+    /** Returns whether the state may be wrong. It is then neither saved nor offered to a peer. Called on any thread. */
+    default boolean isDisputed() {
+        return false;
+    }
+
     /** Returns whether a snapshot may be written now. A request for one fails otherwise. */
     default boolean allowsSnapshot() {
         return true;

@@ -246,7 +246,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         runOrFailSave(done, () -> {
-            if (!stateMachine.allowsSnapshot()) {
+            if (!stateMachine.allowsSnapshot() || stateMachine.isDisputed()) {
                 done.run(new Status(RaftError.EBUSY, "the state machine allows no snapshot now"));
             } else if (!deferred.tryAcceptSave((SaveSnapshotClosure) done)) {
                 startSnapshot(writer.getCurrentMeta(), done);

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,10 @@ final class DivergenceDetector {
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
     private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
     private int unverifiedMarketCount;
+    private @Nullable StateHash loggedHash;
+    private boolean arbitrating;
     private volatile boolean peersDisagree;
+    private volatile boolean disputed;
 
     /**
      * A checkpoint at which a peer has another hash.
@@ -29,19 +34,52 @@ final class DivergenceDetector {
             ownHashes.remove();
         }
         ownHashes.add(hash);
+        arbitrating &= unverifiedMarketCount > 0;
         if (unverifiedMarketCount > 0 && !peersDisagree) {
             unverifiedMarketCount--;
         }
     }
 
+    /** Records the hash that a leader put in an entry. It is that leader's vote, even after the leader has failed. */
+    synchronized void recordLoggedHash(StateHash hash) {
+        loggedHash = hash;
+        updateDispute();
+    }
+
     /** Forgets the hashes of a state that has been replaced. */
     synchronized void reset() {
         ownHashes.clear();
+        disputed = false;
     }
 
     /** Records that the state may be a follower's. A fault in it can stay hidden until each market has been hashed. */
     synchronized void recordCopiedState(int marketCount) {
-        unverifiedMarketCount = marketCount + RETAINED_HASH_COUNT;
+        unverifiedMarketCount = arbitrating ? 0 : marketCount + RETAINED_HASH_COUNT;
+    }
+
+    /** Records that the state is the initial one, or this replica's own. */
+    synchronized void recordOwnState() {
+        unverifiedMarketCount = 0;
+    }
+
+    /**
+     * Returns whether this replica must recover from the leader, because its peers disagree and its copy of the follower's state
+     * cannot outvote the leader. It then executes the entries after the leader's snapshot, and that hash decides.
+     */
+    synchronized boolean tryStartArbitration(@Nullable String leaderId) {
+        StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
+        if (unverifiedMarketCount == 0
+                || !peersDisagree
+                || leaderReport.getHashesList().stream().noneMatch(this::contradictsOwnHash)) {
+            return false;
+        }
+        arbitrating = true;
+        return true;
+    }
+
+    /** Returns whether a peer or the log contradicts this replica's state, and no peer with a verified state confirms it. */
+    boolean isDisputed() {
+        return disputed;
     }
 
     synchronized StateHashReport createReport() {
@@ -72,11 +110,28 @@ final class DivergenceDetector {
         }
         peersDisagree =
                 voteCounts.keySet().stream().map(StateHash::getIndex).distinct().count() < voteCounts.size();
+        updateDispute();
         return voteCounts.entrySet().stream()
                 .filter(votes -> contradictsOwnHash(votes.getKey()))
                 .max(Map.Entry.comparingByValue())
                 .map(votes -> new Divergence(votes.getKey().getIndex(), 2 * votes.getValue() > memberIds.size()))
                 .orElse(null);
+    }
+
+    /** A hash covers all earlier output, so a peer that agrees at a later index also agrees at the contradicted one. */
+    private void updateDispute() {
+        OptionalLong contradictedIndex = Stream.concat(
+                        Stream.ofNullable(loggedHash),
+                        reportsByNodeId.values().stream().flatMap(report -> report.getHashesList().stream()))
+                .filter(this::contradictsOwnHash)
+                .mapToLong(StateHash::getIndex)
+                .min();
+        disputed = contradictedIndex.isPresent()
+                && reportsByNodeId.values().stream()
+                        .filter(report -> !report.getUnverifiedCopy())
+                        .flatMap(report -> report.getHashesList().stream())
+                        .noneMatch(
+                                hash -> hash.getIndex() >= contradictedIndex.getAsLong() && ownHashes.contains(hash));
     }
 
     private boolean contradictsOwnHash(StateHash hash) {

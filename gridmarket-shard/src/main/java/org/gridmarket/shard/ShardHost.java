@@ -143,6 +143,11 @@ public final class ShardHost implements AutoCloseable {
         if (leader == null) {
             throw replica.createNotLeaderException();
         }
+        if (replica.isDisputed()) {
+            throw new ReplicationException(
+                    ReplicationException.Reason.UNAVAILABLE,
+                    "the state of shard " + shardId + " on its leader differs from another replica's");
+        }
         return leader;
     }
 

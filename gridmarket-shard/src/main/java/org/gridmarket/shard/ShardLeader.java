@@ -183,7 +183,7 @@ public final class ShardLeader {
 
         @Override
         public OptionalLong findMarketMillis() {
-            if (replica.isPaused() || node.routing().isUpgradePending()) {
+            if (replica.isPaused() || replica.isDisputed() || node.routing().isUpgradePending()) {
                 return OptionalLong.empty();
             }
             if (node.routing().isClockStarted() && node.clock().resume()) {

@@ -153,6 +153,11 @@ public final class ShardReplica {
                 ReplicationException.Reason.NOT_LEADER, "this node does not lead shard " + shardId);
     }
 
+    /** Returns whether the state may be wrong. A leader then proposes no entries and answers no calls. */
+    boolean isDisputed() {
+        return divergenceDetector.isDisputed();
+    }
+
     StateHashReport createHashReport() {
         return divergenceDetector.createReport();
     }
@@ -164,10 +169,11 @@ public final class ShardReplica {
             return;
         }
         LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
-        if (divergence.outvoted()) {
+        if (divergence.outvoted() || divergenceDetector.tryStartArbitration(getLog().getLeaderHint())) {
             diverged = true;
             divergenceDetector.reset();
-            getLog().reportCorruption("the state hash at entry " + divergence.index() + " differs from the majority's");
+            getLog().reportCorruption("the state hash at entry " + divergence.index() + " differs from the "
+                    + (divergence.outvoted() ? "majority's" : "leader's"));
         }
     }
 
@@ -260,6 +266,8 @@ public final class ShardReplica {
             if (snapshot != null && isStandby()) {
                 divergenceDetector.recordCopiedState(
                         applier.getView().queries().listMarketIds().size());
+            } else {
+                divergenceDetector.recordOwnState();
             }
             node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
         }
@@ -282,6 +290,9 @@ public final class ShardReplica {
                 throw exception;
             }
             node.clock().observeStamp(entry.getMarketMillis());
+            if (entry.hasStateHash()) {
+                divergenceDetector.recordLoggedHash(entry.getStateHash());
+            }
             StateHash stateHash = outcome.stateHash();
             if (stateHash != null) {
                 divergenceDetector.recordOwnHash(stateHash);
@@ -368,6 +379,11 @@ public final class ShardReplica {
         @Override
         public @Nullable ExternalArchive getExternalArchive() {
             return StorageOptions.DEFAULTS.findArchive(shardId);
+        }
+
+        @Override
+        public boolean isDisputed() {
+            return divergenceDetector.isDisputed();
         }
 
         @Override

@@ -3,7 +3,6 @@ package org.gridmarket.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.shard.DivergenceDetector.Divergence;
@@ -50,20 +49,39 @@ class DivergenceDetectorTest {
     }
 
     @Test
-    @ExpectedFailure("a standby that has loaded a snapshot never outvotes a diverged leader")
-    void aDivergedLeaderIsOutvotedOnceTheCopyHasHashedEveryMarket() {
+    void anUnverifiedCopyThatContradictsTheLeaderArbitratesAndThenOutvotesIt() {
         List<String> memberIds = List.of("a", "b", "c");
         DivergenceDetector copy = new DivergenceDetector();
         copy.recordCopiedState(3);
+        copy.recordOwnHash(createHash(200));
         copy.compare("a", detector.createReport(), memberIds, false);
         copy.compare(
                 "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
         receiveHash("b", 200);
-        for (int checkpoint = 0; checkpoint < 100; checkpoint++) {
-            copy.recordOwnHash(createHash(200));
-        }
+
+        assertThat(copy.tryStartArbitration("b")).isFalse();
+        assertThat(copy.tryStartArbitration("a")).isTrue();
+        copy.reset();
+        copy.recordCopiedState(3);
+        copy.recordOwnHash(createHash(200));
 
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
+    }
+
+    @Test
+    void aContradictedStateIsDisputedUntilAVerifiedPeerConfirmsIt() {
+        detector.recordLoggedHash(createHash(100));
+        assertThat(detector.isDisputed()).isFalse();
+        detector.recordLoggedHash(createHash(200));
+        assertThat(detector.isDisputed()).isTrue();
+
+        StateHashReport copy =
+                detector.createReport().toBuilder().setUnverifiedCopy(true).build();
+        detector.compare("c", copy, List.of("a", "b", "c"), true);
+        assertThat(detector.isDisputed()).isTrue();
+
+        receiveHash("c", 100);
+        assertThat(detector.isDisputed()).isFalse();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.market.MarketShard;
 import com.google.common.net.InetAddresses;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.Clock;
 import org.gridmarket.protocol.control.ControlState;
@@ -62,7 +62,7 @@ public record ClusterSpecification(
                 .build();
         return ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
-.setRulesVersion(MarketShard.RULES_VERSION)
+                .setRulesVersion(MarketShard.RULES_VERSION)
                 .setClusterId(UUID.randomUUID().toString())
                 .setVersion(1)
                 .setClock(Clock.newBuilder()

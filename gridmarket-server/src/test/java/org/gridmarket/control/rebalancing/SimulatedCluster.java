@@ -1,6 +1,5 @@
 package org.gridmarket.control.rebalancing;
 
-import org.gridmarket.core.market.MarketShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -17,6 +16,7 @@ import org.assertj.core.groups.Tuple;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.EventAudit;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
@@ -77,7 +77,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     SimulatedCluster(Path directory) throws IOException {
         ControlState.Builder state = ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
-.setRulesVersion(MarketShard.RULES_VERSION)
+                .setRulesVersion(MarketShard.RULES_VERSION)
                 .setVersion(1)
                 .setLoad(Load.newBuilder().setPhase(Load.Phase.LOADED));
         MARKET_IDS.forEach(
