@@ -86,6 +86,9 @@ public final class CommandOutcomes {
                 new CommandResult.Failed(new ClientException(
                         ClientException.Kind.EXPIRED,
                         "the command's sequence was already used, and its decision is no longer retained"));
+            case DECISION_UNAVAILABLE ->
+                new CommandResult.Failed(
+                        new ClientException(ClientException.Kind.UNAVAILABLE, undecided.getDecisionUnavailable()));
             case MALFORMED -> new CommandResult.Malformed(undecided.getMalformed());
             case FORBIDDEN -> FORBIDDEN;
             case KIND_NOT_SET ->

@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
  *
  * <p>Retries keep that order, which keeps each device's sequences in order without per-device state: once a batch is
  * rejected, nothing is sent until every batch in flight has been answered, and then the rejected ones go first.
+ * Only cancels overtake them, in batches of their own.
  */
 final class CommandQueue {
     static final int MAX_BATCH_COMMANDS = 1024;
@@ -26,6 +28,9 @@ final class CommandQueue {
 
         long id;
         private boolean rejected;
+
+        /** Whether no command may be added. */
+        private boolean sealed;
 
         List<PendingCommand> getUnexpired() {
             return commands.subList(expiredCount, commands.size());
@@ -47,7 +52,7 @@ final class CommandQueue {
     /** Adds a command, and returns whether it started or filled a batch. */
     boolean add(PendingCommand command) {
         Batch batch = unsent.peekLast();
-        if (batch == null || batch.commands.size() == MAX_BATCH_COMMANDS) {
+        if (batch == null || batch.sealed || batch.commands.size() == MAX_BATCH_COMMANDS) {
             batch = new Batch();
             unsent.addLast(batch);
         }
@@ -107,8 +112,19 @@ final class CommandQueue {
             batch.rejected = true;
             rejectedCount++;
         }
-        if (rejectedCount == sent.size()) {
+        if (rejectedCount > 0 && rejectedCount == sent.size()) {
             rewind();
+            moveCancelsToFront();
+        }
+    }
+
+    private void moveCancelsToFront() {
+        List<PendingCommand> cancels = removeUnsent(PendingCommand.createLeadingCancelFilter());
+        for (List<PendingCommand> commands : Lists.reverse(Lists.partition(cancels, MAX_BATCH_COMMANDS))) {
+            Batch batch = new Batch();
+            batch.commands.addAll(commands);
+            batch.sealed = true;
+            unsent.addFirst(batch);
         }
     }
 

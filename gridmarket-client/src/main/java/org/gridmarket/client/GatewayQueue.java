@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -153,7 +154,14 @@ final class GatewayQueue {
                 .entrySet()
                 .removeIf(device -> !busyDeviceIds.contains(device.getKey()) && commands.addAll(device.getValue()));
         prepend(commands, nowNanos);
+        moveCancelsToFront();
         retryNanos = nowNanos + Target.SILENCE_NANOS;
+    }
+
+    private void moveCancelsToFront() {
+        List<PendingCommand> cancels = new ArrayList<>();
+        unsent.removeIf(PendingCommand.createLeadingCancelFilter().and(cancels::add));
+        Lists.reverse(cancels).forEach(unsent::addFirst);
     }
 
     /** Marks every command as unsent, for a new call. */

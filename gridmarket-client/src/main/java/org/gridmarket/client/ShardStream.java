@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.ChangeFeeds;
@@ -318,10 +319,15 @@ final class ShardStream {
             pacer.recordOverload(overloaded.getRetryAfterMillis(), System.nanoTime());
             queue.finish(batch, batch.getUnexpired());
         } else {
-            queue.finish(batch, List.of());
+            List<PendingCommand> refused = new ArrayList<>(batch.getUnexpired());
+            List<PendingCommand> cancels = new ArrayList<>();
+            if (refused.stream().anyMatch(pending -> pending.command().action() != Action.CANCEL)) {
+                refused.removeIf(PendingCommand.createLeadingCancelFilter().and(cancels::add));
+            }
+            queue.finish(batch, cancels);
             PendingCommand.failAll(
                     connections,
-                    batch.getUnexpired(),
+                    refused,
                     new ClientException(
                             ClientException.Kind.OVERLOADED,
                             "shard " + shardId + " is overloaded",

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.ChangeFeeds;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.TradeItem;
@@ -54,6 +55,11 @@ public final class TestStream implements AutoCloseable {
             throw Status.UNAVAILABLE.withDescription(item.toString()).asRuntimeException();
         }
         return item.getResult();
+    }
+
+    public void changeFeeds(ChangeFeeds.Builder change) {
+        callUnchecked(
+                () -> call.write(TradeRequest.newBuilder().setFeeds(change).build()));
     }
 
     public TradeItem readItem() {

@@ -13,6 +13,7 @@ import org.gridmarket.shard.BatchOutcome;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 
 /** Reads the original decisions of a batch's repeated commands from the history, in steps. It is not thread-safe. */
 final class RepeatReader {
@@ -59,6 +60,9 @@ final class RepeatReader {
                     .readDecision(reader, command.deviceId(), repeat.lastPosition(), command.sequence());
         } catch (ExpiredEventsException exception) {
             return answer.setDecisionExpired(true).build();
+        } catch (UnreadableArchiveException exception) {
+            return answer.setDecisionUnavailable(String.valueOf(exception.getMessage()))
+                    .build();
         }
         Command original = Objects.requireNonNull(DecodedEvent.decode(decision).getCommand());
         return original.computeFingerprint() == command.computeFingerprint()

@@ -16,6 +16,7 @@ import org.gridmarket.shard.BatchOutcome;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.history.EntryRecords;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of one trading stream from its replies, the history and the quotes. It is not thread-safe. */
@@ -25,6 +26,9 @@ final class ResponseComposer {
 
     /** A client takes a silent stream for a failed one and repeats its batches, so long reads span several responses. */
     private static final long REPEAT_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A stream whose events cannot be read from the archive ends only once it has answered no batch for this long. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MIN_RETRY_AFTER_MILLIS = 250;
     /** With the client's jitter, it resumes before the second of commands that it has queued is decided. */
@@ -43,6 +47,10 @@ final class ResponseComposer {
     private @Nullable Reply unfinishedReply;
     private long budgetBytes;
     private boolean subscriptionsPaused;
+    private long lastReplyNanos = System.nanoTime();
+
+    /** While set, the subscription is read only once per tick. */
+    private volatile boolean archiveUnreadable;
 
     ResponseComposer(ShardLeader leader, Caller caller, OpenStream request) {
         this.leader = leader;
@@ -77,7 +85,8 @@ final class ResponseComposer {
 
     /** Returns whether an event subscription lags. Any thread may call it. */
     boolean hasUnsentEvents() {
-        return (events != null && events.getPosition() < leader.getPublishedPosition()) || feeds.hasUnsentItems();
+        return (events != null && !archiveUnreadable && events.getPosition() < leader.getPublishedPosition())
+                || feeds.hasUnsentItems();
     }
 
     /**
@@ -94,6 +103,7 @@ final class ResponseComposer {
         long deadlineNanos = System.nanoTime() + REPEAT_BUDGET_NANOS;
         budgetBytes = RESPONSE_BUDGET_BYTES;
         subscriptionsPaused = pausesSubscriptions;
+        archiveUnreadable &= !isTick;
         try (HistoryReader reader =
                 HistoryReader.createSequential(leader.getState().getHistory())) {
             Reply reply = unfinishedReply;
@@ -117,6 +127,7 @@ final class ResponseComposer {
     }
 
     private void addReply(HistoryReader reader, Reply reply, long deadlineNanos) throws IOException {
+        lastReplyNanos = System.nanoTime();
         BatchOutcome outcome = reply.outcome();
         if (outcome != null && !repeats.readAnswers(outcome, deadlineNanos)) {
             unfinishedReply = reply;
@@ -144,11 +155,20 @@ final class ResponseComposer {
     }
 
     private void addEvents(HistoryReader reader, long endPosition, boolean includesEmptyBatch) throws IOException {
-        if (events == null || (events.getPosition() >= endPosition && !includesEmptyBatch)) {
+        if (events == null || archiveUnreadable || (events.getPosition() >= endPosition && !includesEmptyBatch)) {
             return;
         }
         long startPosition = events.getPosition();
-        EventBatch batch = events.readEvents(reader, endPosition, subscriptionsPaused ? 0 : budgetBytes);
+        EventBatch batch;
+        try {
+            batch = events.readEvents(reader, endPosition, subscriptionsPaused ? 0 : budgetBytes);
+        } catch (UnreadableArchiveException exception) {
+            if (System.nanoTime() - lastReplyNanos > IDLE_TIMEOUT_NANOS) {
+                throw exception;
+            }
+            archiveUnreadable = true;
+            return;
+        }
         budgetBytes -= events.getPosition() - startPosition;
         if (includesEmptyBatch || batch.getPositionDeltasCount() > 0 || batch.hasMove()) {
             response.addItems(TradeItem.newBuilder().setEvents(batch));

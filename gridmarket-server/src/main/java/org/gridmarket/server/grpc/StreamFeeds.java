@@ -19,6 +19,7 @@ import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.gridmarket.shard.rpc.Statuses;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +92,7 @@ final class StreamFeeds {
             } catch (InvalidInputException | StatusRuntimeException exception) {
                 response.addItems(failFeed(
                         entry.getKey(), Statuses.toStatusException(exception).getStatus()));
-            } catch (ExpiredEventsException exception) {
+            } catch (ExpiredEventsException | UnreadableArchiveException exception) {
                 response.addItems(failFeed(
                         entry.getKey(),
                         Statuses.handleHistoryFailure(leader, exception).getStatus()));
