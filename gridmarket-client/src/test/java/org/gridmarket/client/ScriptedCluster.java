@@ -30,6 +30,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.CommandBatchReader;
@@ -87,6 +88,9 @@ final class ScriptedCluster implements AutoCloseable {
 
     /** The shards that answer no subscription. */
     final Set<Integer> silentShardIds = ConcurrentHashMap.newKeySet();
+
+    /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
+    volatile boolean admitsOnlyCancels;
 
     private final List<Server> servers = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
@@ -295,7 +299,7 @@ final class ScriptedCluster implements AutoCloseable {
             }
             synchronized (ScriptedCluster.this) {
                 if (nodeIndex == leaderIndex && request.hasBatch()) {
-                    runStep(Objects.requireNonNullElse(steps.poll(), Step.ANSWER), request.getBatch());
+                    runStep(chooseStep(request.getBatch()), request.getBatch());
                 } else if (nodeIndex == leaderIndex && request.getOpen().hasEvents()) {
                     subscribed = true;
                     SubscribeEvents events = request.getOpen().getEvents();
@@ -314,6 +318,15 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public void onCompleted() {}
+
+        private Step chooseStep(SubmitBatch batch) {
+            CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
+            boolean isRefused = admitsOnlyCancels
+                    && Stream.generate(reader::readNext)
+                            .limit(reader.getCount())
+                            .anyMatch(command -> command.action() != Action.CANCEL);
+            return isRefused ? Step.OVERLOAD : Objects.requireNonNullElse(steps.poll(), Step.ANSWER);
+        }
 
         private void runStep(Step step, SubmitBatch batch) {
             TradeItem.Builder refusal = TradeItem.newBuilder()

@@ -42,8 +42,10 @@ class ArchiveOutageTest {
                 ReplicationOptions.DEFAULTS.withSnapshotThresholds(100_000, 50_000),
                 nodeId -> ShardObserver.NONE);
         TestClient client = TestClient.loadGrid(cluster);
-        client.submit(createCommands("far-0", 1, 1000));
-        client.submit(createCommands("far-1", 1, 1));
+        // Each batch fills a segment, and the last two segments stay raw.
+        for (String deviceId : List.of("far-0", "far-10", "far-11")) {
+            client.submit(createCommands(deviceId, 1, 1000));
+        }
         for (String nodeId : ShardCluster.NODE_IDS) {
             Path segment = awaitCondition().until(() -> findCompressedSegment(nodeId), Objects::nonNull);
             Files.delete(segment);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
@@ -41,6 +42,9 @@ public final class ClusterMaintenance {
     private static final long SETTLE_TIMEOUT_SECONDS = 10;
 
     private static final long SETTLE_POLL_MILLIS = 200;
+
+    /** How long a node may take to confirm a pause, and how long it may then be unreachable. */
+    private static final long PAUSE_TIMEOUT_SECONDS = 5;
 
     private final GridClient client;
     private final ClusterMonitor monitor;
@@ -113,7 +117,7 @@ public final class ClusterMaintenance {
                 .getResultsList();
     }
 
-    /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. */
+    /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. After a failure, trading resumes. */
     public void pauseCluster() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SETTLE_TIMEOUT_SECONDS);
         ClusterStatus status = readStatus();
@@ -127,19 +131,54 @@ public final class ClusterMaintenance {
         if (!problems.isEmpty()) {
             throw new ClusterException("the cluster cannot pause while " + problems.get(0));
         }
-        setPaused(status, readPauseReference(), true).forEach(Futures::await);
-        monitor.awaitStatus(ClusterMaintenance::listMissingSnapshots);
+        PauseReference pause = readPauseReference();
+        try {
+            pauseNodes(status, pause);
+        } catch (InterruptedException | RuntimeException failure) {
+            try {
+                resumeNodes(status, pause);
+            } catch (RuntimeException resumeFailure) {
+                throw new ClusterException(
+                        failure.getMessage() + "; run 'gridmarket cluster resume', because "
+                                + resumeFailure.getMessage(),
+                        failure);
+            }
+            throw failure;
+        }
+    }
+
+    private void pauseNodes(ClusterStatus initialStatus, PauseReference pause) throws InterruptedException {
+        setPaused(initialStatus, pause, true, PAUSE_TIMEOUT_SECONDS);
+        AtomicLong lastPausedNanos = new AtomicLong(System.nanoTime());
+        monitor.awaitStatus(status -> {
+            List<String> unpausedIds = status.getNodesList().stream()
+                    .filter(node -> !node.getPaused()
+                            && holdsReplica(status, node.getMember().getId()))
+                    .map(node -> node.getMember().getId())
+                    .toList();
+            if (unpausedIds.isEmpty()) {
+                lastPausedNanos.set(System.nanoTime());
+            } else if (System.nanoTime() - lastPausedNanos.get() > TimeUnit.SECONDS.toNanos(PAUSE_TIMEOUT_SECONDS)) {
+                throw new ClusterException("the pause failed, because " + unpausedIds + " failed or restarted");
+            }
+            return listMissingSnapshots(status);
+        });
+    }
+
+    private static boolean holdsReplica(ClusterStatus status, String nodeId) {
+        return status.getShardsList().stream()
+                .anyMatch(shard -> shard.getAssignment().getReplicaNodeIdsList().contains(nodeId));
     }
 
     /** Resumes the reachable nodes at once. Any other node resumes when it next receives the control state. */
     public void resumeCluster() {
-        PauseReference pause = readPauseReference();
+        resumeNodes(readStatus(), readPauseReference());
+    }
+
+    /** The nodes are told first, because they need no control leader for that. */
+    private void resumeNodes(ClusterStatus status, PauseReference pause) {
+        setPaused(status, pause, false, RESUME_TIMEOUT_SECONDS);
         callMethod(MaintenanceGrpc.getResumeMethod(), pause);
-        setPaused(readStatus(), pause, false).stream()
-                .map(call -> call.orTimeout(RESUME_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .exceptionally(failure -> NodeResponse.getDefaultInstance()))
-                .toList()
-                .forEach(Futures::await);
     }
 
     CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
@@ -171,14 +210,17 @@ public final class ClusterMaintenance {
                 .build();
     }
 
-    private List<CompletableFuture<NodeResponse>> setPaused(
-            ClusterStatus status, PauseReference pause, boolean paused) {
-        return status.getNodesList().stream()
+    /** Ignores a node that fails or does not answer within {@code timeoutSeconds}. */
+    private void setPaused(ClusterStatus status, PauseReference pause, boolean paused, long timeoutSeconds) {
+        status.getNodesList().stream()
                 .filter(NodeStatus::getReachable)
                 .map(node -> callNode(
                         node.getMember().getId(),
                         NodeRequest.newBuilder().setSetPaused(paused).setPause(pause)))
-                .toList();
+                .map(call -> call.orTimeout(timeoutSeconds, TimeUnit.SECONDS)
+                        .exceptionally(failure -> NodeResponse.getDefaultInstance()))
+                .toList()
+                .forEach(Futures::await);
     }
 
     private static List<String> listPauseProblems(ClusterStatus status) {
