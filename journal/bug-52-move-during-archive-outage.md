@@ -6,4 +6,3 @@
 - **Fix:** that failure also aborts the move, and the markets stay on their shard.
 - **Test:** `MoveDriverTest.aMoveThatNeedsAnUnreachableArchiveFails`, which failed without the fix.
 - **Cost:** the operator repeats a move after even a short outage.
-- **Still open:** a repeated command whose decision is in the unreachable archive ends its trading stream, which delays other commands.

@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.ControlStateFile;
@@ -28,9 +32,11 @@ import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSupplier;
@@ -105,6 +111,7 @@ public record ClusterBackup(Path directory) {
                     throw new ClusterException(
                             "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
                 }
+                Uninterruptibles.sleepUninterruptibly(LEADER_POLL_INTERVAL);
             }
         }
     }
@@ -130,16 +137,7 @@ public record ClusterBackup(Path directory) {
 
     /** Adds each export that it opens to {@code snapshots}. */
     private void copyCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) throws IOException {
-        ControlState before = cluster.readState();
-        exportSnapshots(cluster, snapshots);
-        ControlState state = cluster.readState();
-        // A market that moved between two snapshots would be in both or in neither.
-        if (!state.getMarketsList().equals(before.getMarketsList())
-                || state.getMarketsList().stream()
-                        .anyMatch(market -> market.getMove().getRunning())
-                || !snapshots.keySet().equals(Set.copyOf(new ControlView(state).getMarketShardIds()))) {
-            throw new ClusterException("markets are moving or a cell is forming; repeat the backup afterwards");
-        }
+        ControlState state = exportCluster(cluster, snapshots);
         DurableFiles.createPrivateDirectories(directory);
         importSnapshots(snapshots);
         ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
@@ -226,19 +224,115 @@ public record ClusterBackup(Path directory) {
         }
     }
 
-    /** Starts all snapshots at once, so that the shards' states are close in time. */
-    private static void exportSnapshots(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) {
-        List<CompletableFuture<Void>> requests = new ArrayList<>();
+    /**
+     * Exports every shard, and returns a control state that lists only markets that the snapshots are sure to hold. A restored
+     * cluster's census adds any others. A shard is exported again if it has gained a feeder that the parent's snapshot may know.
+     */
+    private static ControlState exportCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        ControlView before = new ControlView(cluster.readState());
+        Set<String> exportedIds = new HashSet<>();
+        Set<Integer> pendingShardIds = Set.copyOf(before.getMarketShardIds());
+        while (System.nanoTime() - deadlineNanos < 0) {
+            Map<Integer, String> leaderIds = findLeaderIds(cluster);
+            exportedIds.addAll(listOpenMarketIds(cluster, leaderIds, pendingShardIds));
+            exportSnapshots(cluster, leaderIds, pendingShardIds, snapshots);
+            ControlView after = new ControlView(cluster.readState());
+            checkPlacement(before, after);
+            Map<String, Integer> shardIdsByFeederId = findUnexportedChildren(after, exportedIds, pendingShardIds);
+            // A feeder is attached to its parent only after it has opened.
+            shardIdsByFeederId
+                    .keySet()
+                    .retainAll(listOpenMarketIds(cluster, leaderIds, Set.copyOf(shardIdsByFeederId.values())));
+            pendingShardIds = Set.copyOf(shardIdsByFeederId.values());
+            if (pendingShardIds.isEmpty()) {
+                return after.getState().toBuilder()
+                        .clearMarkets()
+                        .addAllMarkets(after.getState().getMarketsList().stream()
+                                .filter(market -> market.hasMove()
+                                        || exportedIds.contains(
+                                                market.getMarket().getId()))
+                                .toList())
+                        .build();
+            }
+        }
+        throw new ClusterException(
+                "feeders were added continually for " + RETRY_TIMEOUT.toSeconds() + " s; repeat the backup afterwards");
+    }
+
+    /** Returns the shard of each market outside {@code exportedIds} whose parent is on another of {@code parentShardIds}. */
+    private static Map<String, Integer> findUnexportedChildren(
+            ControlView view, Set<String> exportedIds, Set<Integer> parentShardIds) {
+        Map<String, Integer> shardIdsByMarketId = new HashMap<>();
+        for (MarketAssignment market : view.getState().getMarketsList()) {
+            MarketAssignment parent = view.findMarket(market.getMarket().getParentId());
+            if (!exportedIds.contains(market.getMarket().getId())
+                    && parent != null
+                    && parent.getShardId() != market.getShardId()
+                    && parentShardIds.contains(parent.getShardId())) {
+                shardIdsByMarketId.put(market.getMarket().getId(), market.getShardId());
+            }
+        }
+        return shardIdsByMarketId;
+    }
+
+    /** A market that moved between two snapshots would be in both or in neither. */
+    private static void checkPlacement(ControlView before, ControlView after) {
+        for (MarketAssignment market : after.getState().getMarketsList()) {
+            MarketAssignment earlier = before.findMarket(market.getMarket().getId());
+            if (market.getMove().getRunning() || (earlier == null ? market.hasMove() : !earlier.equals(market))) {
+                throw new ClusterException(
+                        "market '" + market.getMarket().getId() + "' is moving; repeat the backup afterwards");
+            }
+        }
+        if (!before.getMarketShardIds().equals(after.getMarketShardIds())
+                || after.getState().getShardsList().stream().anyMatch(ShardAssignment::getForming)) {
+            throw new ClusterException("a cell is forming; repeat the backup afterwards");
+        }
+    }
+
+    private static Map<Integer, String> findLeaderIds(ClusterMaintenance cluster) {
+        Map<Integer, String> leaderIds = new HashMap<>();
         for (ShardStatus shard : awaitLeaders(cluster)) {
             int shardId = shard.getAssignment().getId();
-            String leaderId = shard.getLeaderNodeId();
-            if (leaderId.isEmpty()) {
+            if (shard.getLeaderNodeId().isEmpty()) {
                 throw new ClusterException("shard " + shardId + " has no leader");
             }
-            if (shardId != CellLayout.CONTROL_SHARD_ID) {
-                requests.add(cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
-                        .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
+            leaderIds.put(shardId, shard.getLeaderNodeId());
+        }
+        return leaderIds;
+    }
+
+    /** Returns the markets that are open on {@code shardIds}. Every later export has them, unless they move. */
+    private static Set<String> listOpenMarketIds(
+            ClusterMaintenance cluster, Map<Integer, String> leaderIds, Set<Integer> shardIds) {
+        return Futures.await(Futures.gather(
+                        shardIds,
+                        shardId -> cluster.callNode(
+                                Objects.requireNonNull(leaderIds.get(shardId)),
+                                NodeRequest.newBuilder().setListMarketsShardId(shardId))))
+                .values()
+                .stream()
+                .flatMap(response -> response.getMarketsList().stream())
+                .map(market -> market.getMarket().getId())
+                .collect(Collectors.toSet());
+    }
+
+    /** Starts all snapshots at once, so that the shards' states are close in time. */
+    private static void exportSnapshots(
+            ClusterMaintenance cluster,
+            Map<Integer, String> leaderIds,
+            Set<Integer> shardIds,
+            Map<Integer, RemoteSnapshot> snapshots) {
+        List<CompletableFuture<?>> requests = new ArrayList<>();
+        for (int shardId : shardIds) {
+            RemoteSnapshot outdated = snapshots.remove(shardId);
+            if (outdated != null) {
+                requests.add(outdated.closeExport());
             }
+            String leaderId = Objects.requireNonNull(leaderIds.get(shardId));
+            requests.add(cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
+                    .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
         }
         Futures.await(CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new)));
     }

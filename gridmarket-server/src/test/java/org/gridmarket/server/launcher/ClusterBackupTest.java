@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -12,11 +13,18 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
@@ -58,6 +66,77 @@ class ClusterBackupTest {
         }
         assertThat(Audit.checkCluster(directory.resolve("backup")).violations().listExamples())
                 .isEmpty();
+    }
+
+    @Test
+    void restoresAfterFeedersWereAddedBetweenTheExports(@TempDir Path directory) throws Exception {
+        ClusterBackup backup = new ClusterBackup(directory.resolve("backup"));
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile());
+                GridClient backupClient = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                        .withChannelCustomizer(
+                                channel -> channel.intercept(new FeederAdder(client, new AtomicInteger()))))) {
+            assertThat(backup.writeBackup(new ClusterMaintenance(backupClient))).isEqualTo(3);
+        }
+
+        Path restored = directory.resolve("restored");
+        new ClusterDirectory(restored)
+                .createCluster(
+                        new ClusterSpecification(
+                                Collections.nCopies(3, LoopbackPorts.HOST),
+                                LoopbackPorts.findFreeRange(9),
+                                0,
+                                TestClusters.CLOCK,
+                                false),
+                        backup);
+
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored), null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            awaitCondition().untilAsserted(() -> {
+                List<MarketOverview> markets = client.getQueries().listMarkets().join();
+                assertThat(markets).hasSizeGreaterThan(5).allMatch(MarketOverview::quoting);
+                for (String parentId : FeederAdder.PARENT_IDS) {
+                    assertThat(client.getQueries().getMarket(parentId).join().childIds())
+                            .containsExactlyInAnyOrderElementsOf(markets.stream()
+                                    .map(MarketOverview::node)
+                                    .filter(node -> parentId.equals(node.parentId()))
+                                    .map(NetworkNode::id)
+                                    .toList());
+                }
+            });
+        }
+    }
+
+    /** Adds a feeder to each parent before each of the first three exports. */
+    private record FeederAdder(GridClient client, AtomicInteger exportCount) implements ClientInterceptor {
+        static final List<String> PARENT_IDS = List.of("gsp", "north");
+
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                @Override
+                public void sendMessage(Q message) {
+                    if (message instanceof NodeRequest request && request.hasExportShardId()) {
+                        addFeeders(exportCount.getAndIncrement());
+                    }
+                    super.sendMessage(message);
+                }
+            };
+        }
+
+        private void addFeeders(int exportIndex) {
+            for (String parentId : exportIndex < 3 ? PARENT_IDS : List.<String>of()) {
+                client.callAnyNode(
+                                ControlGrpc.getAddFeederMethod(),
+                                AddFeederRequest.newBuilder()
+                                        .setId(parentId + "-new-" + exportIndex)
+                                        .setParentId(parentId)
+                                        .setImportLimitWatts(1000)
+                                        .build())
+                        .join();
+            }
+        }
     }
 
     /** Makes every call to {@code address} time out at once. */

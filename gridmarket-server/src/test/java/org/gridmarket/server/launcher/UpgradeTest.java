@@ -14,11 +14,18 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.files.DurableFiles;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
 import org.gridmarket.shard.audit.Audit;
@@ -87,6 +94,56 @@ class UpgradeTest {
 
         assertThatThrownBy(() -> Audit.checkCluster(unpaused)).hasMessageContaining(advice);
         assertThat(readEntries(unpaused)).isNotEmpty().isEqualTo(entries);
+    }
+
+    @ParameterizedTest
+    @FieldSource("ARCHIVE_NAMES")
+    void writesNothingNewWhileOneShardHasMissedThePause(String archiveName) throws Exception {
+        extractFixture(archiveName);
+        Path mixed = directory.resolve("paused");
+        for (String nodeId : NODE_IDS) {
+            String shardPath = "nodes/" + nodeId + "/data/shards/2";
+            DurableFiles.deleteRecursively(mixed.resolve(shardPath));
+            Files.move(directory.resolve("unpaused").resolve(shardPath), mixed.resolve(shardPath));
+        }
+        List<LogEntry> entries = readEntries(mixed);
+        List<Path> stateFiles = listStateFiles(mixed);
+
+        try (LocalCluster cluster = new LocalCluster(TestClusters.createOptions(mixed));
+                GridClient client = GridClient.create(
+                        ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(3)))) {
+            for (String nodeId : NODE_IDS) {
+                cluster.startNode(nodeId);
+            }
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> maintenance.readStatus().getShardsList().stream()
+                                    .filter(shard -> !shard.getLeaderNodeId().isEmpty())
+                                    .count()
+                            == 3);
+
+            assertThatThrownBy(client.callAnyNode(
+                            ControlGrpc.getSetParametersMethod(),
+                            Parameters.newBuilder()
+                                    .putValues("silver_weight", 3)
+                                    .build())::join)
+                    .hasMessageContaining("the upgrade waits");
+            String leaderId = maintenance.readStatus().getShards(1).getLeaderNodeId();
+            assertThatThrownBy(maintenance.callNode(
+                            leaderId, NodeRequest.newBuilder().setExportShardId(1))::join)
+                    .isNotNull();
+            assertThat(maintenance.readState().getFormatVersion()).isEqualTo(1);
+        }
+
+        assertThat(readEntries(mixed)).isEqualTo(entries);
+        assertThat(listStateFiles(mixed)).isNotEmpty().isEqualTo(stateFiles);
+    }
+
+    private static List<Path> listStateFiles(Path clusterDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(clusterDirectory)) {
+            return files.filter(file -> file.endsWith("markets")).sorted().toList();
+        }
     }
 
     private void checkCluster(Path clusterDirectory) throws Exception {
