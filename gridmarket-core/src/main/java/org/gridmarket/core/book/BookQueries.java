@@ -128,8 +128,8 @@ public final class BookQueries {
     public QueuedPower computeQueuedPower() {
         long[] wattsByRow = new long[book.horizon.getRowCount()];
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isQueued(order)) {
-                addQueuedPower(order, wattsByRow);
+            if (orders.isFirstSibling(order)) {
+                book.workspace.deviceRequests.startDevice(book, order).forEach((int part) -> addQueuedPower(part, wattsByRow));
             }
         }
         QueuedPower power = QueuedPower.createEmpty();
@@ -140,7 +140,8 @@ public final class BookQueries {
     }
 
     private void addQueuedPower(int order, long[] wattsByRow) {
-        Schedule schedule = book.readSchedule(order);
+        DeviceRequests requests = book.workspace.deviceRequests;
+        requests.loadOrder(book, order);
         for (int slot = book.horizon.getSlot(book.getWindowStart(order)); slot < book.getEndSlot(order); slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
             long start = Math.max(book.getWindowStart(order), book.horizon.getStartSecond(slot));
@@ -148,9 +149,8 @@ public final class BookQueries {
             if (start < end
                     && book.boundary.isOpen(row)
                     && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
-                long freeWatts = Math.max(0, orders.getUsableWatts(order) - schedule.getPeakWatts(start, end));
-                wattsByRow[row] +=
-                        Math.min(freeWatts, Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
+                long watts = Math.min(requests.getUnusedWatts(book, slot), Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
+                wattsByRow[row] += requests.addRequest(book, order, slot, watts);
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
@@ -33,6 +34,7 @@ final class CurveBuilder {
     private final Matcher matcher;
     private final ReliefQuoter reliefQuoter;
     private final QueuedDemand demand;
+    private final DeviceRequests deviceRequests;
     private final Curve curve;
 
     /** The boundary values from which each row was last built. */
@@ -47,6 +49,7 @@ final class CurveBuilder {
         orders = book.orders;
         horizon = book.horizon;
         demand = book.workspace.queuedDemand;
+        deviceRequests = book.workspace.deviceRequests;
         curve = book.workspace.curve;
         inputs = new Table(horizon.getRowCount(), 2);
     }
@@ -184,9 +187,14 @@ final class CurveBuilder {
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);
-                addOrder(ranker, order, slots, rankedSlotCount);
             } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
                 addPendingRelease(order);
+            }
+            if (orders.isFirstSibling(order) && orders.getDirection(order) == direction) {
+                IntList queuedOrders = deviceRequests.startDevice(book, order);
+                for (int index = 0; index < queuedOrders.size(); index++) {
+                    addOrder(ranker, queuedOrders.getInt(index), slots, rankedSlotCount);
+                }
             }
         }
         demand.finish(horizon.getSlotCount());
@@ -209,6 +217,10 @@ final class CurveBuilder {
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
         int maxCost = orders.getMaxCost(order);
+        if (orders.hasSiblings(order) || orders.getFilledWh(order) > 0) {
+            addSpreadRequests(ranker, order, slots, slot, watts);
+            return;
+        }
         int firstSlot = slot;
         for (; maxCost != Integer.MAX_VALUE && slot < endSlot; slot++) {
             if (maxCost < book.workspace.topCosts[slot] && slots.get(slot)) {
@@ -220,6 +232,24 @@ final class CurveBuilder {
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
     }
 
+    /** Requests {@code maxWatts} in each slot from {@code firstSlot} on, or what the order's and its device's fills leave. */
+    private void addSpreadRequests(AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, long maxWatts) {
+        int endSlot = book.getEndSlot(order);
+        int slot = slots.nextSetBit(firstSlot);
+        if (slot >= 0 && slot < endSlot) {
+            deviceRequests.loadOrder(book, order);
+        }
+        for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
+            long watts = deviceRequests.addRequest(
+                    book, order, slot, Math.min(maxWatts, deviceRequests.getUnusedWatts(book, slot)));
+            if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
+                addRequest(ranker, order, slot, watts);
+            } else {
+                demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+            }
+        }
+    }
+
     private void addRankedRequests(
             AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, int endSlot) {
         boolean loaded = false;
@@ -229,11 +259,11 @@ final class CurveBuilder {
                             <= orders.getMaxCost(order)) {
                 if (!loaded) {
                     loaded = true;
-                    book.readSchedule(order);
-                    book.workspace.homeBookings.load(book, order);
+                    deviceRequests.loadOrder(book, order);
                     book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
                 }
-                addRequest(ranker, order, slot, matcher.computeRequestedWatts(order, slot));
+                long watts = matcher.computeRequestedWatts(order, slot);
+                addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts));
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderIndex;
@@ -116,13 +117,15 @@ final class HomeBookings {
 
     /** Returns the most power that the order may hold in {@code slot}, given its device's other orders. */
     int getMaxWatts(int slot) {
-        if (siblingLoad == null) {
-            return usableWatts;
-        }
-        long siblingWatts = siblingLoad.getWatts(slot)
+        return siblingLoad == null ? usableWatts : (int) IntegerMath.clamp(getFreeRatingWatts(slot), 0, usableWatts);
+    }
+
+    /** Returns the device's rating less its other orders' power in {@code slot}. The order must have siblings. */
+    long getFreeRatingWatts(int slot) {
+        long siblingWatts = Objects.requireNonNull(siblingLoad).getWatts(slot)
                 - (slot == firstSlot ? wattsBeforeWindow : 0)
                 - (slot == lastSlot ? wattsAfterWindow : 0);
-        return (int) IntegerMath.clamp(ratingWatts - siblingWatts, 0, usableWatts);
+        return ratingWatts - siblingWatts;
     }
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */

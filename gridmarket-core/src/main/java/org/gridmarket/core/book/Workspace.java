@@ -27,6 +27,7 @@ public final class Workspace {
     final SlotQueue slotQueue = new SlotQueue();
     final Segments segments = new Segments();
     final QueuedDemand queuedDemand = new QueuedDemand();
+    final DeviceRequests deviceRequests = new DeviceRequests();
     /** By slot, the cost at the highest rent. */
     final int[] topCosts = new int[Horizon.MAX_SLOT_COUNT];
 

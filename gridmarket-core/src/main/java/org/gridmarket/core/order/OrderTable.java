@@ -193,6 +193,10 @@ public final class OrderTable {
         return orders.get(order, PREVIOUS) != NONE || getNextSibling(order) != NONE;
     }
 
+    public boolean isFirstSibling(int order) {
+        return isLive(order) && orders.get(order, PREVIOUS) == NONE;
+    }
+
     /** Starts an iteration over {@code order} and its siblings. */
     public int getFirstSibling(int order) {
         return index.getFirstOrder(getDevice(order), getDirection(order));

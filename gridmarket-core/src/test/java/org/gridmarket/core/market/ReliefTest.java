@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.Direction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -162,10 +163,10 @@ class ReliefTest {
         assertThat(sumAmounts(grid, "a")).isEqualTo(5000L * ENERGY_PRICE);
     }
 
-    @Test
-    @ExpectedFailure("queued orders count as demand beyond their device's rating")
-    void ordersAboveADevicesRatingStartNoRelief() {
-        TestGrid grid = describeTree("left", 1).useDefaultPolicy().build();
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "gsp"})
+    void ordersAboveADevicesRatingStartNoRelief(String bindingId) {
+        TestGrid grid = describeTree(bindingId, 1).useDefaultPolicy().build();
         grid.enrolDevice(new Device("e", "home-e", "left", DeviceKind.BATTERY, 3500, 3500));
         TestOrder order = buy(7000).withPower(3500).withSlots(7, 10);
         for (String orderId : List.of("first", "second", "third")) {
@@ -176,6 +177,36 @@ class ReliefTest {
         grid.runPriceRounds();
 
         assertThat(sumFilledWh(grid, "b")).isZero();
+    }
+
+    /** "e" holds its whole rating in every slot of its window, so the rest of its energy is no demand. */
+    @Test
+    void orderAtItsFullPowerAddsNoExcess() {
+        TestGrid grid = describeTree("left", 1).useDefaultPolicy().build();
+        grid.enrolDevice(new Device("e", "home-e", "left", DeviceKind.BATTERY, 5000, 5000));
+        grid.place("e", buy(15_000).withSlots(9, 10).withLevel(ServiceLevel.GOLD));
+        grid.place("a", buy(4000).withPower(4000).withSlots(9, 10).withLevel(ServiceLevel.BRONZE));
+        grid.place("b", sell(5000).withSlots(9, 10).withLimitPrice(ASK_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "b")).isZero();
+    }
+
+    /** The two orders of "e" can take 6 kW together, so the excess is 6 kW and not 12 kW. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void queuedOrdersOfOneDeviceRequestItsRatingOnce(int slot) {
+        TestGrid grid = describeTree("substation", 1).build();
+        grid.enrolDevice(new Device("e", "home-e", "left", DeviceKind.BATTERY, 6000, 6000));
+        grid.place("a", buy(5000).withSlots(slot, slot));
+        grid.runPriceRounds();
+        for (String orderId : List.of("first", "second")) {
+            grid.submit("e", Action.PLACE, orderId, buy(3000).withSlots(slot, slot), Command.NO_QUOTE);
+        }
+        grid.runPriceRounds();
+
+        assertThat(grid.getMarket("left").slots().get(slot).importFlow().queuedWatts()).isEqualTo(6000);
+        assertThat(grid.getQueries("left").computeQueuedPower("left", "left").getWatts(Direction.IMPORT, TestGrid.toSlotMillis(slot))).isEqualTo(6000);
     }
 
     /** "a" fills the limit, "b" queues only to attract relief, and "c" would sell it. Together they have no net flow. */

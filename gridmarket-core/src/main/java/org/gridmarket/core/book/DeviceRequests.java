@@ -1,0 +1,76 @@
+package org.gridmarket.core.book;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Keeps the power that one device's orders hold and request in a slot within its rating. More would make a limit seem to bind, and
+ * start relief. It is scratch space.
+ */
+final class DeviceRequests {
+    private final IntArrayList queuedOrders = new IntArrayList();
+    /** By slot, the power that the device's orders have requested so far. */
+    private final long[] requestedWatts = new long[Horizon.MAX_SLOT_COUNT];
+    /** By slot, the highest power of the loaded order. */
+    private final int[] heldWatts = new int[Horizon.MAX_SLOT_COUNT];
+
+    private boolean hasSiblings;
+
+    /** Starts the requests of {@code order} and its siblings. Returns the queued ones, in the order in which they use the rating. */
+    IntList startDevice(Book book, int order) {
+        OrderTable orders = book.orders;
+        queuedOrders.clear();
+        for (int part = order; part != OrderTable.NONE; part = orders.getNextSibling(part)) {
+            if (orders.isQueued(part)) {
+                queuedOrders.add(part);
+            }
+        }
+        hasSiblings = orders.hasSiblings(order);
+        if (hasSiblings && !queuedOrders.isEmpty()) {
+            Arrays.fill(requestedWatts, 0, book.horizon.getSlotCount(), 0);
+            queuedOrders.sort((int left, int right) -> orders.getLevel(left) != orders.getLevel(right)
+                    ? Integer.compare(orders.getLevel(left), orders.getLevel(right))
+                    : Integer.compare(orders.getMaxCost(right), orders.getMaxCost(left)));
+        }
+        return queuedOrders;
+    }
+
+    /** Loads the order's schedule and home bookings into the workspace. It must precede {@link #addRequest}. */
+    void loadOrder(Book book, int order) {
+        Schedule schedule = book.readSchedule(order);
+        book.workspace.homeBookings.load(book, order);
+        Arrays.fill(heldWatts, 0, book.getEndSlot(order), 0);
+        int reliefWatts = 0;
+        int previousSlot = -1;
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            int slot = book.horizon.getSlot(schedule.getStart(fill));
+            reliefWatts = slot == previousSlot ? reliefWatts : 0;
+            heldWatts[slot] = Math.max(heldWatts[slot], reliefWatts + schedule.getWatts(fill));
+            reliefWatts = schedule.givesRelief(fill) ? schedule.getWatts(fill) : reliefWatts;
+            previousSlot = slot;
+        }
+    }
+
+    /** Returns the power that the loaded order can add in {@code slot} to its highest fill there. */
+    long getUnusedWatts(Book book, int slot) {
+        return Math.max(0, book.workspace.homeBookings.getMaxWatts(slot) - heldWatts[slot]);
+    }
+
+    /** Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave. */
+    long addRequest(Book book, int order, int slot, long watts) {
+        if (!hasSiblings) {
+            return watts;
+        }
+        long freeWatts = book.workspace.homeBookings.getFreeRatingWatts(slot) - heldWatts[slot] - requestedWatts[slot];
+        long addedWatts = requestedWatts[slot] == 0 ? watts : Math.min(watts, Math.max(0, freeWatts));
+        if (addedWatts < watts && book.orders.isBelowMinimum(order, heldWatts[slot] + addedWatts)) {
+            return 0;
+        }
+        requestedWatts[slot] += addedWatts;
+        return addedWatts;
+    }
+}
