@@ -129,7 +129,10 @@ public final class BookQueries {
         long[] wattsByRow = new long[book.horizon.getRowCount()];
         for (int order = 0; order < orders.getRowCount(); order++) {
             if (orders.isFirstSibling(order)) {
-                book.workspace.deviceRequests.startDevice(book, order).forEach((int part) -> addQueuedPower(part, wattsByRow));
+                book.workspace
+                        .deviceRequests
+                        .startDevice(book, order)
+                        .forEach((int part) -> addQueuedPower(part, wattsByRow));
             }
         }
         QueuedPower power = QueuedPower.createEmpty();
@@ -149,7 +152,9 @@ public final class BookQueries {
             if (start < end
                     && book.boundary.isOpen(row)
                     && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
-                long watts = Math.min(requests.getUnusedWatts(book, slot), Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
+                long watts = Math.min(
+                        requests.getUnusedWatts(book, slot),
+                        Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
                 wattsByRow[row] += requests.addRequest(book, order, slot, watts);
             }
         }

@@ -233,7 +233,8 @@ final class CurveBuilder {
     }
 
     /** Requests {@code maxWatts} in each slot from {@code firstSlot} on, or what the order's and its device's fills leave. */
-    private void addSpreadRequests(AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, long maxWatts) {
+    private void addSpreadRequests(
+            AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, long maxWatts) {
         int endSlot = book.getEndSlot(order);
         int slot = slots.nextSetBit(firstSlot);
         if (slot >= 0 && slot < endSlot) {

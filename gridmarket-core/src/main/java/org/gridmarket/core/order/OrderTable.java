@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.ArrayColumn;
@@ -363,6 +364,9 @@ public final class OrderTable {
 
     public void addFilledWh(int order, int energyWh) {
         orders.add(order, FILLED_WH, energyWh);
+        if (getDeniedWh(order) > getUnfilledWh(order) && hasSiblings(order)) {
+            setDeniedWh(order, getDeniedWh(order));
+        }
     }
 
     public long getEarliestStart(int order) {
@@ -378,7 +382,7 @@ public final class OrderTable {
         return orders.get(order, USABLE_WATTS);
     }
 
-    /** Returns the lowest power of a fill, which is at most the {@linkplain #getUsableWatts usable power}. */
+    /** Returns the lowest power of a fill. If it exceeds the {@linkplain #getUsableWatts usable power}, the order cannot fill. */
     public int getMinWatts(int order) {
         return orders.get(order, MIN_WATTS);
     }
@@ -431,8 +435,31 @@ public final class OrderTable {
 
     /** Adds to the denied energy, which never exceeds the unfilled energy, and restarts the wait at {@code second}. */
     public void recordDenial(int order, long energyWh, long second) {
-        orders.set(order, DENIED_WH, (int) Math.min(getDeniedWh(order) + energyWh, getUnfilledWh(order)));
         orders.set(order, WAITING_SINCE, (int) second);
+        setDeniedWh(order, getDeniedWh(order) + energyWh);
+    }
+
+    /**
+     * Siblings divide each denial, and cannot know which of them will stay unfilled. What exceeds the order's unfilled energy
+     * therefore goes to the queued siblings that could have taken it while the order waited, at the prices that the order accepts.
+     */
+    private void setDeniedWh(int order, long deniedWh) {
+        orders.set(order, DENIED_WH, (int) Math.min(deniedWh, getUnfilledWh(order)));
+        long surplusWh = deniedWh - getDeniedWh(order);
+        for (int other = surplusWh > 0 && hasSiblings(order) ? getFirstSibling(order) : NONE;
+                other != NONE && surplusWh > 0;
+                other = getNextSibling(other)) {
+            if (isQueued(other)
+                    && getMaxCost(other) >= getMaxCost(order)
+                    && getMinWatts(other) <= getUsableWatts(other)) {
+                long elapsedWh = computeWindowWh(other, getEarliestStart(order))
+                        - computeWindowWh(other, getWaitingSince(order));
+                long addedWh =
+                        IntegerMath.clamp(Math.min(getUnfilledWh(other), elapsedWh) - getDeniedWh(other), 0, surplusWh);
+                orders.add(other, DENIED_WH, (int) addedWh);
+                surplusWh -= addedWh;
+            }
+        }
     }
 
     /** Returns the end of the last slot in which the order has a posting, or 0. */

@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.network.Direction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -16,6 +15,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -205,8 +205,12 @@ class ReliefTest {
         }
         grid.runPriceRounds();
 
-        assertThat(grid.getMarket("left").slots().get(slot).importFlow().queuedWatts()).isEqualTo(6000);
-        assertThat(grid.getQueries("left").computeQueuedPower("left", "left").getWatts(Direction.IMPORT, TestGrid.toSlotMillis(slot))).isEqualTo(6000);
+        assertThat(grid.getMarket("left").slots().get(slot).importFlow().queuedWatts())
+                .isEqualTo(6000);
+        assertThat(grid.getQueries("left")
+                        .computeQueuedPower("left", "left")
+                        .getWatts(Direction.IMPORT, TestGrid.toSlotMillis(slot)))
+                .isEqualTo(6000);
     }
 
     /** "a" fills the limit, "b" queues only to attract relief, and "c" would sell it. Together they have no net flow. */

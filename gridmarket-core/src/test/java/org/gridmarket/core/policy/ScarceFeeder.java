@@ -70,8 +70,7 @@ final class ScarceFeeder {
     ScarceFeeder(Population population) {
         this.population = population;
         Stream.concat(Stream.of(SUBJECT_ID), CONTROL_IDS.stream())
-                .map(id -> new Device(
-                        id, "home-" + id, "feeder", DeviceKind.EV, RATING_WATTS, RATING_WATTS, /* minPowerWatts= */ 0))
+                .map(id -> new Device(id, "home-" + id, "feeder", DeviceKind.EV, RATING_WATTS, RATING_WATTS))
                 .forEach(grid::enrolDevice);
         startNight();
     }
