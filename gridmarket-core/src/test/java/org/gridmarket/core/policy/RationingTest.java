@@ -222,7 +222,8 @@ class RationingTest {
 
     @Test
     void minimumAdvanceShareFallsWithTheLevelShortfall() {
-        ScarceFeeder feeder = new ScarceFeeder(ScarceFeeder.Population.IDENTICAL_SILVER);
+        // Without a minimum power the first night uses all headroom, so the level's shortfall is exactly 20%.
+        ScarceFeeder feeder = new ScarceFeeder(ScarceFeeder.Population.IDENTICAL_SILVER, /* minPowerWatts= */ 0);
         feeder.runNight(feeder.createOrder());
         feeder.placeControlOrders();
 

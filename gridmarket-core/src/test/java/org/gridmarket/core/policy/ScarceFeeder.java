@@ -68,9 +68,14 @@ final class ScarceFeeder {
     private final Random random = new Random(1);
 
     ScarceFeeder(Population population) {
+        this(population, DeviceKind.EV.getDefaultMinPowerWatts());
+    }
+
+    ScarceFeeder(Population population, long minPowerWatts) {
         this.population = population;
         Stream.concat(Stream.of(SUBJECT_ID), CONTROL_IDS.stream())
-                .map(id -> new Device(id, "home-" + id, "feeder", DeviceKind.EV, RATING_WATTS, RATING_WATTS))
+                .map(id -> new Device(
+                        id, "home-" + id, "feeder", DeviceKind.EV, RATING_WATTS, RATING_WATTS, minPowerWatts))
                 .forEach(grid::enrolDevice);
         startNight();
     }
@@ -104,6 +109,8 @@ final class ScarceFeeder {
             grid.advanceTo(toSlotMillis(firstSlot + index) - 2 * MINUTE_MILLIS);
             grid.advanceTo(toSlotMillis(firstSlot + index));
             atSlotStart.accept(index);
+            // Otherwise the queue would get the headroom that a command frees only at the next gate.
+            grid.runPriceRounds();
         }
         grid.advanceTo(toSlotMillis(firstSlot + WINDOW_SLOT_COUNT));
         firstSlot += SLOTS_PER_DAY;
