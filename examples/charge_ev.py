@@ -8,6 +8,7 @@ import json
 import ssl
 import sys
 import time
+from collections.abc import Iterator
 from datetime import datetime, timedelta
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
@@ -40,6 +41,22 @@ def open_request(cluster: Json, path: str, body: Json | None = None, accept: str
     sys.exit(f"error: {path} failed {MAX_ATTEMPTS} times")
 
 
+def follow_events(cluster: Json, device_path: str, after_sequence: int) -> Iterator[Json]:
+    """Yields each event once. If the stream ends, as when its node dies, it resumes after the last complete event."""
+    while True:
+        events_path = f"{device_path}/events?after={after_sequence}"
+        try:
+            for line in open_request(cluster, events_path, accept="text/event-stream"):
+                if line.startswith(b"data:") and line.endswith(b"\n"):
+                    event = json.loads(line.removeprefix(b"data:"))
+                    if "sequence" in event:
+                        after_sequence = event["sequence"]
+                        yield event
+        except (OSError, HTTPException) as error:
+            print(f"the event stream failed: {error!r}", file=sys.stderr)
+        time.sleep(1)
+
+
 def compute_deadline(now: datetime) -> datetime:
     deadline = now.replace(hour=7, minute=0, second=0, microsecond=0)
     return deadline if deadline > now else deadline + timedelta(days=1)
@@ -62,9 +79,7 @@ def charge_device(cluster: Json, device_id: str) -> None:
     decision = json.load(open_request(cluster, f"{device_path}/commands", command))
 
     # The decision is itself an event, so the stream starts with it.
-    events_path = f"{device_path}/events?after={decision['sequence'] - 1}"
-    for line in open_request(cluster, events_path, accept="text/event-stream"):
-        event = json.loads(line.removeprefix(b"data:")) if line.startswith(b"data:") else {}
+    for event in follow_events(cluster, device_path, decision["sequence"] - 1):
         if event.get("orderId") != command["orderId"]:
             continue
         for change in event["changes"]:
@@ -72,7 +87,6 @@ def charge_device(cluster: Json, device_id: str) -> None:
         print(f"{event['status']}: {event.get('reason') or str(event['filledKwh']) + ' kWh'}")
         if event["status"] not in ("queued", "partial"):
             return
-    sys.exit("error: the event stream ended before the order was complete")
 
 
 if __name__ == "__main__":

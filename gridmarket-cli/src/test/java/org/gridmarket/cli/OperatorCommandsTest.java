@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -58,6 +59,18 @@ class OperatorCommandsTest {
         runCommand(0, "order amend ev-2 late --deadline 22:00");
         assertThat(runCommand(0, "explain ev-2 late")).containsPattern("order.deadline +2030-01-16T22:00:00Z");
         runCommand(0, "order cancel ev-2 late");
+    }
+
+    @Test
+    @ExpectedFailure("the repeat takes its omitted terms from the live order")
+    void repeatedAmendmentPrintsItsDecisionAfterTheOrderHasEnded() {
+        runCommand(0, "order place ev-2 repeat --energy-kwh 1 --limit-price-per-mwh 1 --deadline 23:00");
+        String decision = runCommand(0, "order amend ev-2 repeat --energy-kwh 2 --json");
+        runCommand(0, "order cancel ev-2 repeat");
+        String sequence = decision.replaceFirst("(?s).*\"commandSequence\":(\\d+).*", "$1");
+
+        assertThat(runCommand(0, "order amend ev-2 repeat --energy-kwh 2 --json --sequence " + sequence))
+                .isEqualTo(decision);
     }
 
     @Test

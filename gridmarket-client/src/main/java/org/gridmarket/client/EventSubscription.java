@@ -234,7 +234,7 @@ public final class EventSubscription extends Subscription {
             }
             try {
                 receiver.onEvent(shardId, event);
-            } catch (RuntimeException exception) {
+            } catch (RuntimeException | Error exception) {
                 positionsByShardId.put(shardId, event.getPosition());
                 fail(exception);
                 return false;

@@ -33,7 +33,7 @@ public final class QuoteSubscription extends Subscription {
                     index++) {
                 listener.accept(codec.decode(batch.getUpdates(index)));
             }
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             fail(exception);
         }
     }

@@ -152,7 +152,7 @@ final class Session {
         }
         try {
             callback.accept(result);
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             LOGGER.error("command callback failed", exception);
         }
         int count = pendingCount.decrementAndGet();

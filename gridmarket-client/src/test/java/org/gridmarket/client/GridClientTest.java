@@ -206,6 +206,20 @@ class GridClientTest {
     }
 
     @Test
+    void failsTheSubscriptionWhenAListenerThrowsAnError() {
+        sendCommands(1, 3).forEach(GridClientTest::awaitDecision);
+
+        EventSubscription failed = client.subscribeEvents(
+                EventSelection.FROM_START,
+                (shardId, event) -> assertThat(event.getSequence()).isEqualTo(1));
+
+        assertThat(failed.getCompletion())
+                .failsWithin(Duration.ofSeconds(20))
+                .withThrowableThat()
+                .withCauseInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void executesACommandThatEqualsAnEarlierOneOfAnotherWriter() {
         awaitDecision(client.submitNext(CommandRequest.cancel("d1", "o1")));
         sendCommands(2, 3).forEach(GridClientTest::awaitDecision);

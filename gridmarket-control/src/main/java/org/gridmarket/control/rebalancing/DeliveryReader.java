@@ -74,7 +74,7 @@ final class DeliveryReader {
             List<String> feederIds = file.listFeederIds();
             int blockIndex = (int) (cursor - segment.startPosition());
             for (; blockIndex < feederIds.size() && byteCount < maxEventBytes; blockIndex++) {
-                if (needsBlocks(feederIds.get(blockIndex), segment.endPosition())) {
+                if (needsRecord(feederIds.get(blockIndex), segment.endPosition())) {
                     byteCount += addBlock(delivery, file.readBlock(blockIndex));
                 }
             }
@@ -85,8 +85,9 @@ final class DeliveryReader {
         delivery.setToBlockCursor(cursor).setToPosition(position);
     }
 
-    /** Blocks from before a feeder's last arrival are duplicates, which each further move would multiply. */
-    private boolean needsBlocks(String feederId, long endPosition) {
+    /** Records from before a feeder's last arrival are duplicates, which each further move would multiply. Such an event would also
+     * start its chain at the destination too late, which would then drop the copies of earlier events. */
+    private boolean needsRecord(String feederId, long endPosition) {
         return marketIds.contains(feederId)
                 && endPosition > source.getArrivals().getArrival(feederId).getStartPosition();
     }
@@ -114,7 +115,7 @@ final class DeliveryReader {
                 } else if (reader.getKind() == RecordKind.COPIED_STATEMENTS) {
                     StatementBlock block = reader.parsePayload(StatementBlock.parser());
                     eventBytes +=
-                            needsBlocks(block.getFeederId(), reader.getNextPosition()) ? addBlock(delivery, block) : 0;
+                            needsRecord(block.getFeederId(), reader.getNextPosition()) ? addBlock(delivery, block) : 0;
                 }
             }
         } catch (ExpiredEventsException exception) {
@@ -125,7 +126,9 @@ final class DeliveryReader {
 
     private boolean isMovingEvent(HistoryReader reader) {
         return reader.getKind().isEvent()
-                && marketIds.contains(EventFields.readFeederId(
-                        reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
+                && needsRecord(
+                        EventFields.readFeederId(
+                                reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()),
+                        reader.getNextPosition());
     }
 }

@@ -42,6 +42,34 @@ class EventJsonTest {
                         "1970-01-01T01:40:00Z PT34H40M import 0.0 export 0.0");
     }
 
+    @Test
+    void runningFillThatWasTrimmedToTheNextSecondHasNoGap() {
+        assertThat(describeFirstInterval(5000)).isEqualTo("1970-01-01T00:20:00Z PT10M import 5.0 export 0.0");
+    }
+
+    @Test
+    void newFillDoesNotStartEarly() {
+        assertThat(describeFirstInterval(831)).isEqualTo("1970-01-01T00:20:00Z PT1S import 0.0 export 0.0");
+    }
+
+    /** Describes an order with one fill of 831 Wh from the next second. */
+    private static String describeFirstInterval(int filledWh) {
+        DeviceDetail.Order order = new DeviceDetail.Order(
+                "order",
+                createOrder(Side.BUY).terms(),
+                OrderStatus.PARTIAL,
+                filledWh,
+                List.of(new DeviceDetail.Fill(20 * MINUTE_MILLIS + 1000, 30 * MINUTE_MILLIS, 5000, 0)));
+        Device device = new Device("ev", "home", "feeder", DeviceKind.EV, 5000, 0);
+        return describeInterval(EventJson.ofSchedule(
+                        new DeviceDetail(device, false, 3, 2, 0, List.of(order)),
+                        new Quote("feeder", 1, 0, 0, List.of()),
+                        MarketParameters.DEFAULTS,
+                        20 * MINUTE_MILLIS + 300)
+                .intervals()
+                .get(0));
+    }
+
     private static String describeInterval(EventJson.Interval interval) {
         return String.format(
                 Locale.ROOT,

@@ -86,6 +86,24 @@ class MoveDriverTest {
     }
 
     @Test
+    void aMoveKeepsTheStatementsOfAMarketWhoseEarlierStayHasPartlyExpired() throws Exception {
+        for (int segmentCount = 1; segmentCount <= 20; segmentCount++) {
+            try (SimulatedCluster cluster = new SimulatedCluster(directory.resolve("retained-" + segmentCount))) {
+                cluster.setRetainedSegmentCount(Integer.MAX_VALUE);
+                cluster.advanceAndRestart(Duration.ofHours(1));
+                cluster.moveMarkets(2);
+                cluster.moveMarkets(1);
+                cluster.setRetainedSegmentCount(segmentCount);
+                cluster.advanceAndRestart(Duration.ofHours(1));
+
+                cluster.moveMarkets(2);
+
+                cluster.checkOwner(2);
+            }
+        }
+    }
+
+    @Test
     void aMoveThatNeedsAnUnreachableArchiveFails() throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             cluster.setRetainedSegmentCount(1);
