@@ -75,6 +75,9 @@ public interface AllocationPolicy {
     /** Follows the change of terms and the releases of an amendment or a cancel. */
     void finishRevision(int order, long oldClaimedWh);
 
+    /** Follows the first terms of a new order. */
+    void recordPlacement(int order);
+
     /** Records that an order waited for power for {@code seconds} of the current slot. */
     void recordDenial(Direction direction, long seconds);
 

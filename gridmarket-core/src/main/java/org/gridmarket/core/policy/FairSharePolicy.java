@@ -18,7 +18,7 @@ import org.gridmarket.core.time.Horizon;
 /** The allocation rules of docs/market-rules.md, which give the homes of a service level equal shares of their demand over time. */
 public final class FairSharePolicy implements AllocationPolicy {
     /** The layout of {@link #transfer}. It can change without {@link Codec#FORMAT_VERSION}. Version 1 stored no number. */
-    private static final int STATE_VERSION = 2;
+    private static final int STATE_VERSION = 3;
 
     /** A gold or silver order may always book this share ahead, less {@link #SHORTFALL_MULTIPLE} times its level's shortfall. */
     private static final int MIN_ADVANCE_PPM = 500_000;
@@ -40,6 +40,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     private final HomeAccounts accounts = new HomeAccounts();
     private final Shortfalls shortfalls;
     private final DemandCap demandCap;
+    private final CancelledOrders cancelledOrders;
     private final WithdrawalPenalty withdrawalPenalty;
     private final ScarcityForecast scarcity;
     private final ColdStart coldStart;
@@ -52,7 +53,8 @@ public final class FairSharePolicy implements AllocationPolicy {
         rules = horizon.getRules();
         shortfalls = new Shortfalls(orders, accounts);
         demandCap = new DemandCap(orders, accounts);
-        withdrawalPenalty = new WithdrawalPenalty(boundary, orders, accounts);
+        cancelledOrders = new CancelledOrders(horizon, orders);
+        withdrawalPenalty = new WithdrawalPenalty(boundary, orders, accounts, cancelledOrders);
         scarcity = new ScarcityForecast(horizon, devices);
         coldStart = new ColdStart(boundary, devices, orders);
     }
@@ -172,12 +174,25 @@ public final class FairSharePolicy implements AllocationPolicy {
     }
 
     @Override
+    public void recordPlacement(int order) {
+        CancelledOrders.Totals totals = cancelledOrders.findTotals(order);
+        if (totals != null) {
+            orders.recordDenial(order, totals.deniedWh, horizon.getTradingSecond());
+            totals.deniedWh -= orders.getDeniedWh(order);
+            withdrawalPenalty.finishRevision(order, 0, shortfalls.getLevelShortfallPpm(order));
+        }
+    }
+
+    @Override
     public void recordDenial(Direction direction, long seconds) {
         scarcity.recordDenial(direction, seconds);
     }
 
     @Override
     public void recordFinishedOrder(int order) {
+        if (orders.isCancelled(order) && shortfalls.getLevelShortfallPpm(order) > 0) {
+            cancelledOrders.addOrder(order);
+        }
         long unservedWh = orders.isCancelled(order)
                 ? 0
                 : IntegerMath.clamp(computeCountedWh(order) - orders.getFilledWh(order), 0, orders.getDeniedWh(order));
@@ -193,6 +208,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     @Override
     public void closeSlot() {
         scarcity.closeSlot();
+        cancelledOrders.removeEnded();
         if (horizon.getEndSecond(0) % Horizon.SECONDS_PER_DAY == 0) {
             shortfalls.applyDailyDecay();
         }
@@ -226,12 +242,15 @@ public final class FairSharePolicy implements AllocationPolicy {
         int version = codec.getVersion() == 1 ? 1 : codec.transfer(STATE_VERSION);
         if (version == 1) {
             readVersionOne(codec);
-        } else if (version == STATE_VERSION) {
+        } else if (version >= 2 && version <= STATE_VERSION) {
             accounts.transfer(codec);
             shortfalls.transfer(codec);
             scarcity.transfer(codec);
             demandCap.transfer(codec);
             coldStart.transfer(codec);
+            if (version > 2) {
+                cancelledOrders.transfer(codec);
+            }
         } else {
             throw new InvalidInputException("allocation policy state has version " + version
                     + ", but this release reads versions 1 to " + STATE_VERSION);

@@ -35,12 +35,14 @@ final class WithdrawalPenalty {
     private final Horizon horizon;
     private final OrderTable orders;
     private final HomeAccounts accounts;
+    private final CancelledOrders cancelledOrders;
 
-    WithdrawalPenalty(Boundary boundary, OrderTable orders, HomeAccounts accounts) {
+    WithdrawalPenalty(Boundary boundary, OrderTable orders, HomeAccounts accounts, CancelledOrders cancelledOrders) {
         this.boundary = boundary;
         horizon = boundary.getHorizon();
         this.orders = orders;
         this.accounts = accounts;
+        this.cancelledOrders = cancelledOrders;
     }
 
     /** Notes the order's state before a command changes it, and returns its claim. */
@@ -51,12 +53,16 @@ final class WithdrawalPenalty {
 
     /** Records the change of the claim since {@link #beginRevision} returned {@code oldClaimedWh}. A rise reverses a fall. */
     void finishRevision(int order, long oldClaimedWh, int levelShortfallPpm) {
+        CancelledOrders.Totals cancelled = cancelledOrders.findTotals(order);
+        if (cancelled != null) {
+            cancelled.addWindow(orders, order, horizon.getTradingSecond());
+        }
         long withdrawnWh = oldClaimedWh - computeClaimedWh(order);
         if (withdrawnWh == 0) {
             return;
         }
-        long filledWh = 0;
-        long claimedWh = 0;
+        long filledWh = cancelled == null ? 0 : cancelled.filledWh;
+        long claimedWh = filledWh;
         for (int part = orders.getFirstSibling(order); part != OrderTable.NONE; part = orders.getNextSibling(part)) {
             if (part == order || haveOverlappingWindows(order, part)) {
                 filledWh += orders.getFilledWh(part);
@@ -69,6 +75,7 @@ final class WithdrawalPenalty {
                     order,
                     IntegerMath.scale(filledWh, filledWh, claimedWh)
                             - IntegerMath.scale(filledWh, filledWh, Math.max(filledWh, claimedWh + withdrawnWh)),
+                    cancelled == null ? 0 : cancelled.elapsedPercent,
                     levelShortfallPpm);
         }
     }
@@ -86,9 +93,9 @@ final class WithdrawalPenalty {
         return orders.getFilledWh(order) + Math.min(orders.getUnfilledWh(order), CLAIMED_WINDOW_MULTIPLE * windowWh);
     }
 
-    private void addUnearnedWh(int order, long unearnedWh, int levelShortfallPpm) {
+    private void addUnearnedWh(int order, long unearnedWh, int minElapsedPercent, int levelShortfallPpm) {
         orders.updateElapsedPercent(order, horizon.getTradingSecond());
-        int weightPercent = Math.max(100, LATE_WITHDRAWAL_WEIGHT * orders.getElapsedPercent(order));
+        int weightPercent = Math.max(100, LATE_WITHDRAWAL_WEIGHT * Math.max(minElapsedPercent, orders.getElapsedPercent(order)));
         int home = orders.getHome(order);
         long totalWh = accounts.getUnearnedWh(home) + unearnedWh * weightPercent / 100;
         long capacityWh = accounts.getTypicalDailyKwh(home) * BUCKET_PERMILLE;

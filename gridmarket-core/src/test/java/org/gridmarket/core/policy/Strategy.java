@@ -35,6 +35,8 @@ enum Strategy {
     INFLATE_THEN_END_WINDOW,
     INFLATE_THEN_REDUCE_POWER,
     INFLATE_THEN_REDUCE_LIMIT_PRICE,
+    INFLATE_THEN_REPLACE_AND_CANCEL,
+    INFLATE_AND_REPLACE_EVERY_SLOT,
     ADD_ORDER_THEN_CANCEL,
     INFLATE_IN_PARTS,
     INFLATE_BY_SHORTFALL;
@@ -80,6 +82,8 @@ enum Strategy {
                                 order.startMillis(), feeder.getGrid().getMarketMillis() + 2000));
             case INFLATE_THEN_REDUCE_POWER -> inflateThenAmend(feeder, inflated -> inflated.withPower(1));
             case INFLATE_THEN_REDUCE_LIMIT_PRICE -> inflateThenAmend(feeder, inflated -> inflated.withLimitPrice(0));
+            case INFLATE_THEN_REPLACE_AND_CANCEL -> replaceThenCancel(feeder, order.withEnergy(DEMAND_WH * 3 / 2));
+            case INFLATE_AND_REPLACE_EVERY_SLOT -> replaceEverySlot(feeder, order.withEnergy(DEMAND_WH * 3 / 2));
             case ADD_ORDER_THEN_CANCEL -> addOrderThenCancel(feeder, order);
             case INFLATE_THEN_REDUCE -> inflateThenReduce(feeder, order);
             case INFLATE_IN_PARTS -> splitOrder(feeder, order.withEnergy(FEASIBLE_WH), 0);
@@ -118,11 +122,12 @@ enum Strategy {
         });
     }
 
+    /** Cancels in every slot, and orders the rest of {@code order} until the true demand has been delivered. */
     private static void replaceEverySlot(ScarceFeeder feeder, TestOrder order) {
         feeder.runNight(order, index -> {
-            long remainingWh = DEMAND_WH - feeder.sumDeliveredWh();
+            long remainingWh = order.energyWh() - feeder.sumDeliveredWh();
             submitCommand(feeder, Action.CANCEL, index == 0 ? TestGrid.ORDER_ID : "order-" + (index - 1), order);
-            if (remainingWh > 0) {
+            if (feeder.sumDeliveredWh() < DEMAND_WH) {
                 submitCommand(feeder, Action.PLACE, "order-" + index, order.withEnergy(remainingWh));
             }
         });
@@ -144,6 +149,16 @@ enum Strategy {
         withdrawOnDelivery(feeder, order, () -> {
             feeder.getGrid().amend(SUBJECT_ID, order.withWindow(order.startMillis(), deadlineMillis));
             feeder.getGrid().cancel(SUBJECT_ID);
+        });
+    }
+
+    /** The new order reverses the withdrawal, and has no energy of its own when it is cancelled. */
+    private static void replaceThenCancel(ScarceFeeder feeder, TestOrder order) {
+        withdrawOnDelivery(feeder, order, () -> {
+            feeder.getGrid().cancel(SUBJECT_ID);
+            String orderId = "rest-" + feeder.getGrid().getMarketMillis();
+            submitCommand(feeder, Action.PLACE, orderId, order.withEnergy(order.energyWh() - DEMAND_WH));
+            submitCommand(feeder, Action.CANCEL, orderId, order);
         });
     }
 

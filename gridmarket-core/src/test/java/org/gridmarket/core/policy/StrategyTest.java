@@ -1,5 +1,6 @@
 package org.gridmarket.core.policy;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.gridmarket.core.policy.ScarceFeeder.DEMAND_WH;
@@ -70,6 +71,20 @@ class StrategyTest {
 
         assertThat(outcome.energyWh()).isLessThanOrEqualTo(truthful.energyWh() + SLOT_WH);
         assertThat(outcome.price()).isGreaterThanOrEqualTo(truthful.price() * 999 / 1000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replacingAnOrderInEverySlotLosesNoEnergy(Population population) {
+        assertThat(getOutcome(population, Strategy.REPLACE_EVERY_SLOT).energyWh())
+                .isCloseTo(getOutcome(population, Strategy.TRUTHFUL).energyWh(), withinPercentage(5));
+    }
+
+    @Test
+    @ExpectedFailure("an inflated order that the home consumes cannot be told from a larger need")
+    void largerRequestAmongVariedHomesGainsNoEnergy() {
+        assertThat(getOutcome(Population.VARIED_SILVER, Strategy.INFLATE_BY_SHORTFALL).energyWh())
+                .isLessThanOrEqualTo(getOutcome(Population.VARIED_SILVER, Strategy.TRUTHFUL).energyWh() + SLOT_WH);
     }
 
     @ParameterizedTest

@@ -34,6 +34,7 @@ final class ReferencePolicy {
         int firstSlot;
         int endSlot;
         long deniedWh;
+        Chain chain = new Chain();
 
         long sumFilledWh() {
             return energyWhBySlot.values().stream().reduce(0L, Long::sum);
@@ -51,6 +52,32 @@ final class ReferencePolicy {
             return RATING_WATTS
                     * ((long) endSlot * SLOT_SECONDS - Math.max(fromSecond, (long) firstSlot * SLOT_SECONDS))
                     / 3600;
+        }
+    }
+
+    /** A home's cancelled orders, each placed inside the window of the earlier ones. */
+    private static final class Chain {
+        long filledWh;
+        long deniedWh;
+        int firstSlot = Integer.MAX_VALUE;
+        int endSlot;
+        long elapsedPercent;
+
+        void addWindow(Order order, int currentSlot) {
+            if (endSlot > 0) {
+                updateElapsedPercent(firstSlot, endSlot, currentSlot);
+            }
+            updateElapsedPercent(order.firstSlot, order.endSlot, currentSlot);
+            firstSlot = Math.min(firstSlot, order.firstSlot);
+            endSlot = Math.max(endSlot, order.endSlot);
+        }
+
+        private void updateElapsedPercent(int fromSlot, int toSlot, int currentSlot) {
+            elapsedPercent = Math.max(elapsedPercent, 100L * (currentSlot - fromSlot) / (toSlot - fromSlot));
+        }
+
+        long computeUnearnedWh(long withdrawnWh) {
+            return filledWh == 0 ? 0 : filledWh - filledWh * filledWh / (filledWh + withdrawnWh);
         }
     }
 
@@ -73,6 +100,7 @@ final class ReferencePolicy {
     private final List<Account> homes =
             Stream.generate(Account::new).limit(HOME_COUNT).toList();
     private final List<Account> levels = Stream.generate(Account::new).limit(3).toList();
+    private final Map<Integer, Chain> chainsByHome = new TreeMap<>();
     private final int[] waitingPercents = new int[SLOTS_PER_DAY];
     private final int[] shortagePercents = new int[SLOTS_PER_DAY];
     private final IntUnaryOperator priceBySlot;
@@ -88,26 +116,45 @@ final class ReferencePolicy {
 
     void placeOrder(Order order) {
         ordersByHome.put(order.home, order);
+        Chain chain = chainsByHome.get(order.home);
+        if (chain != null && order.firstSlot < chain.endSlot) {
+            order.chain = chain;
+            order.deniedWh = Math.min(chain.deniedWh, order.energyWh);
+            chain.deniedWh -= order.deniedWh;
+            chain.addWindow(order, currentSlot);
+            addUnearnedWh(order, -chain.computeUnearnedWh(computeClaimedWh(order)));
+        }
         fillOrder(order);
     }
 
     /** Cancels at the start of the current slot. */
     void cancelOrder(Order order) {
-        long claimedWh =
-                order.sumFilledWh() + Math.min(order.computeUnfilledWh(), 4 * order.computeWindowWh(getSecond()));
+        long claimedWh = computeClaimedWh(order);
+        long deniedWh = Math.min(order.deniedWh, order.computeUnfilledWh());
         order.energyWhBySlot.keySet().removeIf(slot -> slot >= currentSlot);
-        long deliveredWh = order.sumFilledWh();
-        if (deliveredWh > 0 && computeLevelShortfallPpm(order) > 0) {
-            long elapsedPercent = 100L * (currentSlot - order.firstSlot) / (order.endSlot - order.firstSlot);
-            Account home = homes.get(order.home);
-            home.unearnedWh +=
-                    (deliveredWh - deliveredWh * deliveredWh / claimedWh) * Math.max(100, 3 * elapsedPercent) / 100;
-            long overflowWh = Math.max(0, home.unearnedWh - 1000 * TYPICAL_DAILY_KWH);
-            home.unearnedWh -= overflowWh;
-            home.unservedWh -= overflowWh * Math.min(4 * PPM, 20 * computeLevelShortfallPpm(order)) / PPM;
-            penaltyCount += overflowWh > 0 ? 1 : 0;
+        Chain chain = order.chain;
+        chain.filledWh += order.sumFilledWh();
+        chain.deniedWh += deniedWh;
+        if (computeLevelShortfallPpm(order) > 0 && chain.filledWh + chain.deniedWh > 0) {
+            chain.addWindow(order, currentSlot);
+            chainsByHome.put(order.home, chain);
+            addUnearnedWh(order, chain.computeUnearnedWh(claimedWh - order.sumFilledWh()));
         }
         finishOrder(order, 0);
+    }
+
+    private long computeClaimedWh(Order order) {
+        return order.sumFilledWh() + Math.min(order.computeUnfilledWh(), 4 * order.computeWindowWh(getSecond()));
+    }
+
+    private void addUnearnedWh(Order order, long energyWh) {
+        Account home = homes.get(order.home);
+        long capacityWh = 1000 * TYPICAL_DAILY_KWH;
+        home.unearnedWh += energyWh * Math.max(100, 3 * order.chain.elapsedPercent) / 100;
+        long overflowWh = Math.max(0, home.unearnedWh - capacityWh);
+        home.unearnedWh = Math.max(-capacityWh, home.unearnedWh - overflowWh);
+        home.unservedWh -= overflowWh * Math.min(4 * PPM, 20 * computeLevelShortfallPpm(order)) / PPM;
+        penaltyCount += overflowWh > 0 ? 1 : 0;
     }
 
     /** Moves to the gate of the next slot. */

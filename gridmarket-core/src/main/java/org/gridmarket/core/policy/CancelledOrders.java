@@ -1,0 +1,92 @@
+package org.gridmarket.core.policy;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cancelled orders of each device and side had received and waited for, until their windows end. An order that is placed
+ * inside such a window continues them, so that a cancel and a new order count as one amendment.
+ */
+final class CancelledOrders {
+    /** The totals of one device and side. */
+    static final class Totals {
+        long filledWh;
+        long deniedWh;
+        long startSecond = Long.MAX_VALUE;
+        /** The latest deadline of the cancelled orders and of those that continue them. */
+        long deadlineSecond;
+        /** The highest share of the window that had elapsed at a revision. */
+        int elapsedPercent;
+
+        /** Notes a revision of {@code order} at {@code nowSecond}. */
+        void addWindow(OrderTable orders, int order, long nowSecond) {
+            if (startSecond < deadlineSecond) {
+                elapsedPercent = (int) Math.max(
+                        elapsedPercent, Math.min(100, (nowSecond - startSecond) * 100 / (deadlineSecond - startSecond)));
+            }
+            elapsedPercent = Math.max(elapsedPercent, orders.getElapsedPercent(order));
+            startSecond = Math.min(startSecond, orders.getEarliestStart(order));
+            deadlineSecond = Math.max(deadlineSecond, orders.getDeadline(order));
+        }
+    }
+
+    private final Horizon horizon;
+    private final OrderTable orders;
+    private final NavigableMap<Long, Totals> totalsByKey = new TreeMap<>();
+
+    CancelledOrders(Horizon horizon, OrderTable orders) {
+        this.horizon = horizon;
+        this.orders = orders;
+    }
+
+    /** Adds a cancelled order that leaves the book. */
+    void addOrder(int order) {
+        Totals totals = findTotals(order);
+        if (totals == null) {
+            if (orders.getFilledWh(order) == 0 && orders.getDeniedWh(order) == 0) {
+                return;
+            }
+            totals = new Totals();
+            totalsByKey.put(toKey(order), totals);
+        }
+        totals.filledWh += orders.getFilledWh(order);
+        totals.deniedWh += orders.getDeniedWh(order);
+        totals.addWindow(orders, order, horizon.getTradingSecond());
+    }
+
+    /** Returns the totals that {@code order} continues, or null. */
+    @Nullable
+    Totals findTotals(int order) {
+        Totals totals = totalsByKey.isEmpty() ? null : totalsByKey.get(toKey(order));
+        return totals != null
+                        && Math.max(orders.getEarliestStart(order), horizon.getTradingSecond()) < totals.deadlineSecond
+                ? totals
+                : null;
+    }
+
+    private long toKey(int order) {
+        return (long) orders.getDevice(order) * Direction.BOTH.size()
+                + orders.getDirection(order).getIndex();
+    }
+
+    void removeEnded() {
+        totalsByKey.values().removeIf(totals -> totals.deadlineSecond <= horizon.getEndSecond(0));
+    }
+
+    void transfer(Codec codec) {
+        codec.transferMap(totalsByKey, new Totals(), totals -> {
+            Totals copy = new Totals();
+            copy.filledWh = codec.transfer(totals.filledWh);
+            copy.deniedWh = codec.transfer(totals.deniedWh);
+            copy.startSecond = codec.transfer(totals.startSecond);
+            copy.deadlineSecond = codec.transfer(totals.deadlineSecond);
+            copy.elapsedPercent = codec.transfer(totals.elapsedPercent);
+            return copy;
+        });
+    }
+}
