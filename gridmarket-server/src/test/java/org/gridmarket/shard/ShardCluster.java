@@ -49,6 +49,7 @@ public final class ShardCluster implements AutoCloseable {
     public static final List<String> NODE_IDS = List.of("a", "b", "c");
 
     private final Path directory;
+    private final TimeSource time;
     private final ReplicationOptions options;
     private final Function<String, ShardObserver> observers;
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -66,7 +67,18 @@ public final class ShardCluster implements AutoCloseable {
 
     public ShardCluster(Path directory, ReplicationOptions options, Function<String, ShardObserver> observers)
             throws IOException {
+        this(directory, options, observers, TimeSource.SYSTEM);
+    }
+
+    public ShardCluster(Path directory, TimeSource time) throws IOException {
+        this(directory, ReplicationOptions.DEFAULTS, nodeId -> ShardObserver.NONE, time);
+    }
+
+    private ShardCluster(
+            Path directory, ReplicationOptions options, Function<String, ShardObserver> observers, TimeSource time)
+            throws IOException {
         this.directory = directory;
+        this.time = time;
         this.options = options;
         this.observers = observers;
         for (String nodeId : NODE_IDS) {
@@ -97,7 +109,7 @@ public final class ShardCluster implements AutoCloseable {
                 replication,
                 new TestRouting(),
                 new ClockDefinition(true, TestGrid.START_MILLIS, 1),
-                TimeSource.SYSTEM,
+                time,
                 () -> new DiskSpace(freePercentByNodeId.getOrDefault(nodeId, 100), 100),
                 observers.apply(nodeId),
                 rulesVersion);

@@ -20,6 +20,7 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.shard.CommandQueue.Submission;
+import org.gridmarket.shard.clock.SuspensionDetector;
 import org.gridmarket.shard.clock.TimeSource;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class Sequencer {
 
     private final Environment environment;
     private final TimeSource time;
+    private final SuspensionDetector suspensions;
     private final ScheduledExecutorService scheduler;
     private final BatchingPolicy policy = new BatchingPolicy();
     private final ByteBoundedQueue<MessageBatch> messages =
@@ -92,6 +94,16 @@ final class Sequencer {
         this.environment = environment;
         this.time = time;
         this.scheduler = scheduler;
+        suspensions = new SuspensionDetector(time);
+    }
+
+    /** Returns the real time since an entry of this sequencer got {@code stampMillis} as its monotonic stamp. */
+    long computeElapsedMillis(long stampMillis) {
+        return toStampMillis(time.getMonotonicNanos()) - stampMillis;
+    }
+
+    private long toStampMillis(long monotonicNanos) {
+        return monotonicNanos / TimeSource.NANOS_PER_MILLI + suspensions.getSuspendedMillis();
     }
 
     /** Proposes the term's first entry, which is a tick. */
@@ -153,7 +165,7 @@ final class Sequencer {
 
     synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
         policy.recordLatency(time.getMonotonicNanos()
-                - proposal.entry.getMonotonicMillis() * TimeSource.NANOS_PER_MILLI
+                - (proposal.entry.getMonotonicMillis() - suspensions.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
                 - outcome.commandNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
@@ -259,7 +271,7 @@ final class Sequencer {
                 .setRulesVersion(environment.getRulesVersion())
                 .setDiskFull(environment.getDiskState() != DiskState.DISK_OK)
                 .setMarketMillis(marketMillis)
-                .setMonotonicMillis(nowNanos / TimeSource.NANOS_PER_MILLI)
+                .setMonotonicMillis(toStampMillis(nowNanos))
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));
         if (hasTick) {
             entry.setTick(true);

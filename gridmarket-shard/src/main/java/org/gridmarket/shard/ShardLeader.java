@@ -118,7 +118,7 @@ public final class ShardLeader {
         if (quote == null) {
             return null;
         }
-        long elapsedMillis = node.time().getMonotonicMillis() - view.monotonicMillis();
+        long elapsedMillis = sequencer.computeElapsedMillis(view.monotonicMillis());
         return new Quote(
                 marketId, quote.version(), quote.ageMillis() + elapsedMillis, quote.boundaryAgeMillis(), quote.slots());
     }

@@ -1,0 +1,88 @@
+package org.gridmarket.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.shard.clock.TimeSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The clocks of the shards stop, but not those of replication, as in a suspension that causes no election. */
+class SuspendedLeaderTest {
+    /** An election on a busy machine voids a quote too, so one attempt could pass by accident. */
+    private static final int ATTEMPT_COUNT = 3;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void quoteExpiresDuringASuspension() throws Exception {
+        checkQuotesExpire(/* stopsWallClock= */ false);
+    }
+
+    @Test
+    @ExpectedFailure("a suspension that stops the wall clock too leaves no trace on the leader's machine")
+    void quoteExpiresDuringASuspensionThatStopsBothClocks() throws Exception {
+        checkQuotesExpire(/* stopsWallClock= */ true);
+    }
+
+    private void checkQuotesExpire(boolean stopsWallClock) throws IOException, InterruptedException {
+        SuspendableTime time = new SuspendableTime(stopsWallClock);
+        try (ShardCluster cluster = new ShardCluster(directory, time)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
+                String deviceId = "far-" + attempt;
+                long version = client.getQuoteVersion("far");
+                time.suspendFor(ShardClock.MAX_QUOTE_AGE_MILLIS + 1);
+
+                Command command = new Command(
+                        deviceId,
+                        1,
+                        Action.PLACE,
+                        "order",
+                        TestGrid.createCommand(deviceId, 1, 1000).terms(),
+                        version);
+
+                assertThat(DecodedEvent.decodeBatch(
+                                client.submit(List.of(command)).getDecisions()))
+                        .extracting(DecodedEvent::getRefusalReason)
+                        .containsExactly(RefusalReason.QUOTE_EXPIRED);
+            }
+        }
+    }
+
+    private static final class SuspendableTime implements TimeSource {
+        private final boolean stopsWallClock;
+        private long suspendedNanos;
+
+        SuspendableTime(boolean stopsWallClock) {
+            this.stopsWallClock = stopsWallClock;
+        }
+
+        /** Blocks every thread that reads a clock meanwhile. */
+        synchronized void suspendFor(long durationMillis) throws InterruptedException {
+            long startNanos = System.nanoTime();
+            Thread.sleep(durationMillis);
+            suspendedNanos += System.nanoTime() - startNanos;
+        }
+
+        @Override
+        public synchronized long getWallMillis() {
+            return SYSTEM.getWallMillis() - (stopsWallClock ? TimeUnit.NANOSECONDS.toMillis(suspendedNanos) : 0);
+        }
+
+        @Override
+        public synchronized long getMonotonicNanos() {
+            return SYSTEM.getMonotonicNanos() - suspendedNanos;
+        }
+    }
+}
