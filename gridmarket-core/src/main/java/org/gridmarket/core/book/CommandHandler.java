@@ -139,6 +139,8 @@ final class CommandHandler {
         releaser.releaseExcess(order);
         if (isRevision) {
             book.policy.finishRevision(order, oldClaimedWh);
+        } else {
+            book.policy.recordPlacement(order);
         }
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);

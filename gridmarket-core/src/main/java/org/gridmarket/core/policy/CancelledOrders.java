@@ -27,7 +27,8 @@ final class CancelledOrders {
         void addWindow(OrderTable orders, int order, long nowSecond) {
             if (startSecond < deadlineSecond) {
                 elapsedPercent = (int) Math.max(
-                        elapsedPercent, Math.min(100, (nowSecond - startSecond) * 100 / (deadlineSecond - startSecond)));
+                        elapsedPercent,
+                        Math.min(100, (nowSecond - startSecond) * 100 / (deadlineSecond - startSecond)));
             }
             elapsedPercent = Math.max(elapsedPercent, orders.getElapsedPercent(order));
             startSecond = Math.min(startSecond, orders.getEarliestStart(order));

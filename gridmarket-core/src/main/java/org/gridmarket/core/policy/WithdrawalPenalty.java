@@ -95,7 +95,8 @@ final class WithdrawalPenalty {
 
     private void addUnearnedWh(int order, long unearnedWh, int minElapsedPercent, int levelShortfallPpm) {
         orders.updateElapsedPercent(order, horizon.getTradingSecond());
-        int weightPercent = Math.max(100, LATE_WITHDRAWAL_WEIGHT * Math.max(minElapsedPercent, orders.getElapsedPercent(order)));
+        int weightPercent =
+                Math.max(100, LATE_WITHDRAWAL_WEIGHT * Math.max(minElapsedPercent, orders.getElapsedPercent(order)));
         int home = orders.getHome(order);
         long totalWh = accounts.getUnearnedWh(home) + unearnedWh * weightPercent / 100;
         long capacityWh = accounts.getTypicalDailyKwh(home) * BUCKET_PERMILLE;

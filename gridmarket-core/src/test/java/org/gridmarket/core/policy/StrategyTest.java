@@ -1,6 +1,5 @@
 package org.gridmarket.core.policy;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.gridmarket.core.policy.ScarceFeeder.DEMAND_WH;
@@ -10,6 +9,7 @@ import static org.gridmarket.core.policy.ScarceFeeder.SUBJECT_ID;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.policy.ScarceFeeder.Population;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,8 +83,10 @@ class StrategyTest {
     @Test
     @ExpectedFailure("an inflated order that the home consumes cannot be told from a larger need")
     void largerRequestAmongVariedHomesGainsNoEnergy() {
-        assertThat(getOutcome(Population.VARIED_SILVER, Strategy.INFLATE_BY_SHORTFALL).energyWh())
-                .isLessThanOrEqualTo(getOutcome(Population.VARIED_SILVER, Strategy.TRUTHFUL).energyWh() + SLOT_WH);
+        assertThat(getOutcome(Population.VARIED_SILVER, Strategy.INFLATE_BY_SHORTFALL)
+                        .energyWh())
+                .isLessThanOrEqualTo(
+                        getOutcome(Population.VARIED_SILVER, Strategy.TRUTHFUL).energyWh() + SLOT_WH);
     }
 
     @ParameterizedTest
