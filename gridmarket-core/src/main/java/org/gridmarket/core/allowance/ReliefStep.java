@@ -15,7 +15,7 @@ public enum ReliefStep {
     SELL,
     /** Fills the reserved bids from the allowance that comes with the request, and returns the rest. */
     BUY,
-    /** Ends the round and its locks. */
+    /** Ends the round and its locks. A link holds one request, so this repeats the lots of an unanswered {@link #BUY}. */
     CLOSE,
     /** Follows {@link #BID}. Recalls allowance for the sellers, and reserves and locks the offers that fit. */
     LOCK_ASK,

@@ -54,6 +54,14 @@ final class ReliefParticipant {
                         .map(part -> new ReliefShare(child, part.watts(), part.priority(), part.minWatts()));
     }
 
+    /** Returns the lots of a {@link ReliefStep#BUY} that the child has not answered, and so may not have received. */
+    List<ReliefLot> listUnansweredPurchases() {
+        return getRequest().step() == ReliefStep.BUY
+                        && getResponse().sequence() != getRequest().sequence()
+                ? getRequest().lots()
+                : List.of();
+    }
+
     private ReliefCall getRequest() {
         return child.getLink().getOutgoingRelief().call();
     }

@@ -151,7 +151,8 @@ final class ReliefRouter implements ReliefExecutor {
     private void sendRequests(ReliefCall request) {
         Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
         if (request.step() == ReliefStep.CLOSE) {
-            participantsById.keySet().forEach(childId -> lotsByChildId.put(childId, new ArrayList<>()));
+            participantsById.forEach(
+                    (childId, participant) -> lotsByChildId.put(childId, participant.listUnansweredPurchases()));
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
@@ -219,14 +220,20 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step.isSellerStep());
+            case LOCK_ASK, LOCK_BID, SELL -> listReservedShares(lot, step.isSellerStep());
+            // The sellers have filled, so a buyer gets its share even if its summary has become stale since it locked.
+            case BUY -> ReliefShare.sortAllShares(streamReservedShares(lot, /* selling= */ false));
             case CLOSE -> List.of();
         };
     }
 
     private List<ReliefShare> listReservedShares(ReliefLot lot, boolean selling) {
-        return ReliefShare.sortShares(participantsById.values().stream()
-                .flatMap(participant -> participant.streamReservedShares(lot, selling)));
+        return ReliefShare.sortShares(streamReservedShares(lot, selling));
+    }
+
+    private Stream<ReliefShare> streamReservedShares(ReliefLot lot, boolean selling) {
+        return participantsById.values().stream()
+                .flatMap(participant -> participant.streamReservedShares(lot, selling));
     }
 
     /** Returns the best of the children's reservations that together fit {@code lot}. */

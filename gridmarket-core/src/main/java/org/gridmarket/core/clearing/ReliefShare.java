@@ -27,8 +27,12 @@ record ReliefShare(Child child, long maxWatts, long priority, int minWatts) {
 
     /** Returns the non-empty shares of reachable children, highest priority first. */
     static List<ReliefShare> sortShares(Stream<ReliefShare> shares) {
-        return shares.filter(
-                        share -> share.maxWatts > 0 && share.child.getLink().isFresh())
+        return sortAllShares(shares.filter(share -> share.child.getLink().isFresh()));
+    }
+
+    /** Does the same for all children. */
+    static List<ReliefShare> sortAllShares(Stream<ReliefShare> shares) {
+        return shares.filter(share -> share.maxWatts > 0)
                 .sorted(Comparator.comparingLong(ReliefShare::priority).reversed())
                 .toList();
     }

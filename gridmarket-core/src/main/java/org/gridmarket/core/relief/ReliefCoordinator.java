@@ -119,7 +119,7 @@ public final class ReliefCoordinator {
     private boolean startNextStep() {
         boolean due = clock.getRealMillis() >= dueMillis;
         if (hasNewRequest()) {
-            startStep(boundary.getLink().getIncomingRelief().call());
+            startStep(selectRequestedStep());
         } else if (!isRoundOpen()) {
             List<ReliefQuote> quotes = executor.refreshQuotes();
             // With both directions in one round, an order could count as a seller and as a buyer.
@@ -143,6 +143,20 @@ public final class ReliefCoordinator {
             startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of(), 0));
         }
         return running;
+    }
+
+    /** The sellers have filled, so a purchase that a partition has delayed still precedes the close of an open round. */
+    private ReliefCall selectRequestedStep() {
+        Link link = boundary.getLink();
+        ReliefCall call = link.getIncomingRelief().call();
+        if (call.step() != ReliefStep.CLOSE || call.lots().isEmpty()) {
+            return call;
+        }
+        // With the sequence of the last response, the request stays new.
+        long answeredSequence = link.getOutgoingRelief().call().sequence();
+        return isRoundOpen() && request.step() != ReliefStep.BUY
+                ? new ReliefCall(answeredSequence, ReliefStep.BUY, call.depth(), call.lots(), 0)
+                : call.withLots(ReliefStep.CLOSE, List.of());
     }
 
     /** A lot follows the excess, which drifts, so only its order of magnitude counts. */

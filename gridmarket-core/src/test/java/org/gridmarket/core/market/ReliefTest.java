@@ -278,6 +278,32 @@ class ReliefTest {
         }
     }
 
+    /** The partition outlasts the lease and the parent's wait for the purchase, but not the buyer's wait for the next step. */
+    @ParameterizedTest
+    @CsvSource({"substation, left", "gsp, left", "gsp, substation"})
+    void buyerPaysThePremiumAfterAShortPartition(String bindingId, String isolatedId) {
+        for (int tickCount = 2; tickCount <= 40; tickCount++) {
+            TestGrid grid = describeTree(bindingId, 4)
+                    .addNode("far", bindingId, 100_000)
+                    .addDevices("far", "e")
+                    .build();
+            for (String deviceId : List.of("a", "b")) {
+                grid.place(deviceId, buy(5000));
+                grid.runPriceRounds();
+            }
+            grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+            grid.place("e", sell(5000).withLimitPrice(ASK_PRICE));
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket(isolatedId);
+            grid.runPriceRounds();
+            grid.getNetwork().clearFaults();
+            grid.runTicks(10 * TICKS_IN_TWO_SECONDS);
+
+            assertThat(sumAmounts(grid, "b")).as("tickCount %d", tickCount).isEqualTo(5000L * ASK_PRICE);
+            grid.finishAudit();
+        }
+    }
+
     private static void placeFixedPower(TestGrid grid, String deviceId, Side side, long watts, int premiumPrice) {
         grid.enrolDevice(new Device(deviceId, "home-" + deviceId, "left", DeviceKind.BATTERY, watts, watts, watts));
         grid.place(deviceId, TestOrder.of(side, watts / 2).withLimitPrice(ENERGY_PRICE + premiumPrice));
