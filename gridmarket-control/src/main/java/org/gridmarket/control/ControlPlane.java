@@ -113,7 +113,7 @@ public final class ControlPlane implements AutoCloseable {
 
     /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
     public ControlView replaceNode(String nodeId) throws InterruptedException {
-        return createProposer().updateState(view -> MembershipChanges.replaceNode(view, nodeId, this::isServing));
+        return createProposer().updateState(view -> MembershipChanges.replaceNode(view, nodeId, this::canTakeReplicas));
     }
 
     public ControlView getView() {
@@ -228,7 +228,7 @@ public final class ControlPlane implements AutoCloseable {
         List<String> deadNodeIds = failureDetector.listDeadNodeIds(
                 getView(), Maps.transformValues(logs, ReplicatedLog::getStatus), System.nanoTime());
         for (String deadNodeId : deadNodeIds) {
-            if (MembershipChanges.listSpareIds(getView()).stream().anyMatch(this::isServing)
+            if (MembershipChanges.listSpareIds(getView()).stream().anyMatch(this::canTakeReplicas)
                     && !peers.fetchStatus(deadNodeId).getReachable()) {
                 LOGGER.warn(
                         "Replacing {}, which has been unreachable for {} s",
@@ -252,8 +252,8 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-    private boolean isServing(String nodeId) {
-        return peers.fetchStatus(nodeId).getServing();
+    private boolean canTakeReplicas(String nodeId) {
+        return MembershipChanges.canTakeReplicas(peers.fetchStatus(nodeId));
     }
 
     private List<ShardLeader> listLeaders() {

@@ -24,6 +24,10 @@ public final class ControlProposer {
                 CellLayout.CONTROL_SHARD_ID, () -> cache.getView().getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID));
     }
 
+    public ControlView getCachedView() {
+        return cache.getView();
+    }
+
     /** Returns a view that contains every change committed before the call. */
     public ControlView readLatestView() throws InterruptedException {
         return commitChange(ControlChanges.NONE);

@@ -111,6 +111,11 @@ public final class ControlView {
         return state.getRulesVersion() < MarketShard.RULES_VERSION;
     }
 
+    /** Returns whether a forced recovery of the control shard may have lost changes. Each raises the version by 2^32. */
+    public boolean hasRecovered() {
+        return getVersion() >> Integer.SIZE > 0;
+    }
+
     public @Nullable Member findMember(String nodeId) {
         return membersById.get(nodeId);
     }

@@ -13,8 +13,10 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ShardAssignment;
@@ -69,6 +71,30 @@ public final class MembershipChanges {
                 : ControlChanges.startChange(view).addAllMarkets(lost).build();
     }
 
+    /**
+     * Completes the moves that a recovery of the control shard has lost, by assigning each market to the only shard that has it.
+     *
+     * @param markets what the shards held at {@code listedView}
+     */
+    public static ControlChange reassignMarkets(
+            ControlView view, ControlView listedView, List<MarketAssignment> markets) {
+        ControlChange.Builder change = ControlChanges.startChange(view);
+        markets.stream()
+                .collect(Collectors.groupingBy(market -> market.getMarket().getId()))
+                .forEach((marketId, copies) -> {
+                    MarketAssignment assigned = view.findMarket(marketId);
+                    if (assigned != null
+                            && assigned.equals(listedView.findMarket(marketId))
+                            && !assigned.getMove().getRunning()
+                            && copies.size() == 1
+                            && copies.get(0).getShardId() != assigned.getShardId()) {
+                        change.addMarkets(
+                                assigned.toBuilder().setShardId(copies.get(0).getShardId()));
+                    }
+                });
+        return change.getMarketsCount() == 0 ? ControlChanges.NONE : change.build();
+    }
+
     public static ControlChange resume(ControlView view, PauseReference pause) {
         return view.getState().getResumeCount() != pause.getResumeCount()
                 ? ControlChanges.NONE
@@ -92,8 +118,13 @@ public final class MembershipChanges {
         return member;
     }
 
+    /** A node with a nearly full disk could not join, and is never replaced while it responds. */
+    static boolean canTakeReplicas(NodeStatus node) {
+        return node.getServing() && node.getDiskState() == DiskState.DISK_OK;
+    }
+
     /** Gives all of a node's replicas to one spare, so that the cell stays three nodes. */
-    static ControlChange replaceNode(ControlView view, String nodeId, Predicate<String> isServing) {
+    static ControlChange replaceNode(ControlView view, String nodeId, Predicate<String> canTakeReplicas) {
         requireMember(view, nodeId);
         List<ShardAssignment> shards = view.listShardsOfNode(nodeId).stream()
                 .filter(shard -> listTargetIds(shard).contains(nodeId))
@@ -112,10 +143,10 @@ public final class MembershipChanges {
         String spareId = listSpareIds(view).stream()
                 .sorted(Comparator.comparing(
                         id -> cellHosts.contains(requireMember(view, id).getHost())))
-                .filter(isServing)
+                .filter(canTakeReplicas)
                 .findFirst()
-                .orElseThrow(() -> new InvalidInputException(
-                        "no spare node is up to replace '" + nodeId + "'; add and start one first"));
+                .orElseThrow(() -> new InvalidInputException("no spare node is up with free disk space to replace '"
+                        + nodeId + "'; add and start one first"));
         ControlChange.Builder change = ControlChanges.startChange(view);
         shards.forEach(shard -> change.addShards(replaceReplica(shard, nodeId, spareId)));
         return change.build();

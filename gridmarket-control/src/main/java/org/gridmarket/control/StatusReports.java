@@ -85,19 +85,24 @@ public final class StatusReports {
                 .findFirst();
     }
 
-    /** Returns what a shard has left to do since it lost committed entries, or an empty string. */
+    /** Returns what a shard has left to do since it or the control shard lost committed entries, or an empty string. */
     static String describeRecovery(ShardLeader leader, ControlView view) {
-        if (ReplicaDirectories.countRecoveries(leader.getTerm()) == 0) {
+        boolean hasRecovered = ReplicaDirectories.countRecoveries(leader.getTerm()) > 0;
+        if (!hasRecovered && !view.hasRecovered()) {
             return "";
         }
         Set<String> heldIds =
                 new HashSet<>(leader.getState().query(shard -> shard.queries().listMarketIds()));
         for (MarketAssignment market : view.getState().getMarketsList()) {
-            boolean held = heldIds.contains(market.getMarket().getId());
+            String marketId = market.getMarket().getId();
+            boolean held = heldIds.contains(marketId);
             if (held != (market.getShardId() == leader.getReplica().getShardId())
-                    && !market.getMove().getRunning()) {
-                return "market '" + market.getMarket().getId() + "' is "
-                        + (held ? "assigned to another shard" : "missing") + "; restore a backup";
+                    && !market.getMove().getRunning()
+                    && (held
+                            || hasRecovered
+                            || leader.getState().query(shard -> shard.handoff().hasDeparted(marketId)))) {
+                return "market '" + marketId + "' is " + (held ? "assigned to another shard" : "missing")
+                        + "; if that persists, restore a backup";
             }
         }
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());

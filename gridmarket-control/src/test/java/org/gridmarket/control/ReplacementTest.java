@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,18 @@ class ReplacementTest {
         assertThat(second.applyChange(MembershipChanges.finishReplacement(second, second.getShard(1)))
                         .getReplicaNodeIds(1))
                 .containsExactly("a", "b", "e");
+    }
+
+    @Test
+    void spareWithAFullDiskIsPassedOver() {
+        NodeStatus serving = NodeStatus.newBuilder().setServing(true).build();
+        Map<String, NodeStatus> spares =
+                Map.of("d", serving.toBuilder().setDiskState(DiskState.DISK_LOW).build(), "e", serving);
+
+        ControlView replaced = VIEW.applyChange(
+                MembershipChanges.replaceNode(VIEW, "c", id -> MembershipChanges.canTakeReplicas(spares.get(id))));
+
+        assertThat(replaced.getReplicaNodeIds(1)).containsExactly("a", "b", "e", "c");
     }
 
     private List<String> observeAbsence(ReplicaStatus.State state, long nowNanos) {

@@ -40,12 +40,28 @@ final class ReplicaRun<C> {
     private static final long ARCHIVE_INTERVAL_MILLIS = 10_000;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
+    /** Twice the entries that a market shard's leader can have appended without a commit. */
+    private static final int MAX_UNCOMMITTED_ENTRIES = 32;
+
     /**
      * Damage that a run must repair.
      *
-     * @param lastPosition the end of the damaged log, or {@link LogPosition#EMPTY} if it could not be loaded
+     * @param lastPosition the end of the damaged log
+     * @param isFoundAtLoad whether the peers may have stopped together with this replica
      */
-    record Damage(CorruptDataException cause, LogPosition lastPosition) {}
+    record Damage(CorruptDataException cause, LogPosition lastPosition, boolean isFoundAtLoad) {
+        /**
+         * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
+         * that have restarted wait for this replica, so a tail that a stop of all members explains is given up.
+         */
+        boolean isRepairable(ReportSet reports) {
+            LogPosition peerPosition = reports.computeTarget().position();
+            return peerPosition.isAtLeast(lastPosition)
+                    || (isFoundAtLoad
+                            && !reports.hasEmptyPeer()
+                            && lastPosition.index() - peerPosition.index() <= MAX_UNCOMMITTED_ENTRIES);
+        }
+    }
 
     private final ReplicaConfig<C> config;
     private final String nodeId;
@@ -103,10 +119,10 @@ final class ReplicaRun<C> {
         }
         if (damage != null) {
             // This run never opened the log, which still ends where it did at the first report.
-            return new Damage(cause, damage.lastPosition());
+            return new Damage(cause, damage.lastPosition(), damage.isFoundAtLoad());
         }
         ReplicaStorage loaded = storage;
-        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition());
+        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition(), false);
     }
 
     /** Returns null unless Raft is running. */
@@ -122,7 +138,7 @@ final class ReplicaRun<C> {
             }
         } catch (CorruptDataException e) {
             LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
-            damage = new Damage(e, LogPosition.EMPTY);
+            damage = new Damage(e, ReplicaStorage.findLastPosition(config.directory()), true);
         }
     }
 
@@ -150,12 +166,7 @@ final class ReplicaRun<C> {
         do {
             boolean isOverridden = overrideRequested;
             boolean hasReports = probePeers(prober, reports);
-            // A damaged log may still hold the only copy of an acknowledged entry. Healthy peers soon pass it, in a new
-            // term.
-            if (hasReports
-                    && (damage == null
-                            || isOverridden
-                            || reports.computeTarget().position().isAtLeast(damage.lastPosition()))) {
+            if (hasReports && (damage == null || isOverridden || damage.isRepairable(reports))) {
                 return reports;
             }
             missingMembers = reports.listMissingMembers();

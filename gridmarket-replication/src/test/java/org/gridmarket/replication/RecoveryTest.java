@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.files.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,12 +106,49 @@ class RecoveryTest extends ClusterFixture {
         assertDamagedReplicaWaits();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"vote", ".log"})
+    void unloadableLogKeepsTheOnlyCopyOfAcknowledgedEntries(String fileSuffix) throws IOException {
+        leaveOnlyCopyOnA(40);
+
+        assertUnloadableReplicaWaits(fileSuffix);
+    }
+
     @Test
-    @ExpectedFailure("a log that does not load is quarantined with the only copy of its entries")
-    void unloadableLogKeepsTheOnlyCopyOfAcknowledgedEntries() throws IOException {
+    void unloadableLogKeepsAShortTailIfAPeerHasLostItsDisk() throws IOException {
         leaveOnlyCopyOnA();
+        DurableFiles.deleteRecursively(cluster.getDirectory("b"));
+
+        assertUnloadableReplicaWaits(".log");
+    }
+
+    @Test
+    @ExpectedFailure("a few entries that a rolled-back peer has lost look like entries that were never acknowledged")
+    void unloadableLogKeepsAShortTailIfAPeerWasRolledBack() throws IOException {
+        leaveOnlyCopyOnA();
+
+        assertUnloadableReplicaWaits(".log");
+    }
+
+    @Test
+    void unloadableLogWithAnUnacknowledgedTailRecoversAfterAllMembersStop() throws IOException {
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.commitValues(1);
+        cluster.stopNodes("b", "c");
+        assertThat(TestCluster.isSuccessful(cluster.getNode("a").appendValue("unacknowledged")))
+                .isFalse();
         cluster.stopNodes("a");
         damageFiles("a", ".log");
+
+        cluster.startNodes("a", "b", "c");
+
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    private void assertUnloadableReplicaWaits(String damagedFileSuffix) throws IOException {
+        cluster.stopNodes("a");
+        damageFiles("a", damagedFileSuffix);
         cluster.reconnectNode("c");
         cluster.startNodes("a", "b");
 
@@ -143,12 +181,16 @@ class RecoveryTest extends ClusterFixture {
         assertThat(cluster.getDirectory("a").resolve("quarantine")).isNotEmptyDirectory();
     }
 
-    /** Commits values on a and b, and then rolls b back. It leaves b stopped and c isolated. */
     private void leaveOnlyCopyOnA() throws IOException {
+        leaveOnlyCopyOnA(3);
+    }
+
+    /** Commits values on a and b, and then rolls b back. It leaves b stopped and c isolated. */
+    private void leaveOnlyCopyOnA(int valueCount) throws IOException {
         cluster.backUpDisk("b");
         startMembers();
         cluster.isolateNode("c");
-        cluster.commitValues(3);
+        cluster.commitValues(valueCount);
         cluster.stopNodes("b");
         cluster.rollBackDisk("b");
     }

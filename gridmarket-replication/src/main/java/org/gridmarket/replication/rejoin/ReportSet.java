@@ -80,6 +80,13 @@ public final class ReportSet {
                         .orElse(LogPosition.EMPTY));
     }
 
+    /** Returns whether another member has reported an empty disk. */
+    public boolean hasEmptyPeer() {
+        return listMembers().stream()
+                .filter(member -> !member.equals(nodeId) && reports.containsKey(member))
+                .anyMatch(member -> Objects.requireNonNull(reports.get(member)).getLastLogIndex() == 0);
+    }
+
     /** Returns the leader or a follower of the highest term, with its report, or null if none has rejoined. */
     public Map.@Nullable Entry<String, ProbeReport> findRunningMember(boolean leading) {
         long term = computeTarget().term();

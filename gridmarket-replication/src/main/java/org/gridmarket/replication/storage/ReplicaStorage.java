@@ -47,6 +47,23 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         return new VoteFile(directory.resolve(VOTE)).getState().getNodeId();
     }
 
+    /** Returns the last position of which a storage that does not load has an intact trace. */
+    public static LogPosition findLastPosition(Path directory) throws IOException {
+        for (Path file : LogFiles.listByIndex(directory.resolve(LOG), Segment.SUFFIX)
+                .descendingMap()
+                .values()) {
+            LogPosition position = Segment.findLastPosition(file);
+            if (position.index() > 0) {
+                return position;
+            }
+        }
+        try {
+            return new SnapshotStore(directory.resolve(SNAPSHOTS)).getLatestPosition();
+        } catch (CorruptDataException e) {
+            return LogPosition.EMPTY;
+        }
+    }
+
     /** Atomically empties a closed storage. Its files replace those in {@code quarantine/}, for inspection. */
     public static void quarantineData(Path directory) throws IOException {
         if (Files.exists(directory.resolve(CURRENT))) {

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells recovered parents which children they have. The lost entries may have added a feeder, both to its parent and to the
  * control state, so only that feeder's own shard is sure to know of it. A parent grants nothing until every shard has answered.
+ * It also repairs the placement that a recovery of the control shard has lost.
  */
 public final class RecoveryCensus implements AutoCloseable {
 
@@ -81,6 +82,8 @@ public final class RecoveryCensus implements AutoCloseable {
                     : leader.getState().query(view -> view.queries().listUnconfirmedParentIds());
             if (leader != null && !parentIds.isEmpty()) {
                 confirmChildren(leader, parentIds, collectMarkets());
+            } else if (leader != null && holdsUnassignedMarket(leader, proposer.getCachedView())) {
+                collectMarkets();
             }
         } catch (ExecutionException | RuntimeException exception) {
             LOGGER.warn(
@@ -92,7 +95,16 @@ public final class RecoveryCensus implements AutoCloseable {
         }
     }
 
-    /** Returns the open markets of all shards, after adding any that the control state lacks. */
+    private static boolean holdsUnassignedMarket(ShardLeader leader, ControlView view) {
+        return view.hasRecovered()
+                && leader.getState().query(shard -> shard.queries().listMarketIds()).stream()
+                        .map(view::findMarket)
+                        .anyMatch(market -> market == null
+                                || (market.getShardId() != leader.getReplica().getShardId()
+                                        && !market.getMove().getRunning()));
+    }
+
+    /** Returns the open markets of all shards, after correcting any that the control state lacks or misplaces. */
     private List<MarketAssignment> collectMarkets() throws InterruptedException, ExecutionException {
         ControlView view = proposer.readLatestView();
         Map<Integer, NodeResponse> responses = Futures.gather(
@@ -116,6 +128,7 @@ public final class RecoveryCensus implements AutoCloseable {
             throw new IllegalStateException("the placement of markets has changed meanwhile");
         }
         proposer.updateState(latest -> MembershipChanges.restoreMarkets(latest, markets));
+        proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, view, markets));
         return markets;
     }
 
