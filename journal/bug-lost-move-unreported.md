@@ -1,7 +1,8 @@
-# A forced recovery loses a moved market, and the status is healthy (open)
+# A forced recovery lost a moved market, and the status was healthy
 
-- **Found by** an independent test of the operator's tools, in one run with no control.
-- **Symptom.** On six nodes, kill node-1, move a feeder from the second cell to the first, lose node-2 and node-3, and force a recovery on node-1.
-  `cluster status` exits 0, but the feeder's orders and quotes get 404.
-- **Cause, by reading.** The recovered control state assigns the market to its source shard, which has released it.
-  `StatusReports.describeRecovery` returns early for a shard that had no recovery.
+- **Found by** an independent test of the operator's tools.
+- **Showed:** on six nodes, node-1 was killed, a feeder moved from the second cell to the first, node-2 and node-3 were lost, and node-1 was recovered.
+  `cluster status` exited with 0, but the feeder's orders and quotes got 404.
+- **Cause:** the recovered control state assigned the market to its source shard, which had released it. Only a shard with a recovery of its own compared its markets with that state.
+- **Fix:** after a recovery of the control shard, every shard does.
+- **Test:** `LostMoveTest.marketThatMovedIntoTheRecoveredCellIsReportedAsMissing`, which failed without the fix.

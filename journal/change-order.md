@@ -53,5 +53,4 @@ pause request.
 
 After a restore the history reuses the lost offsets. A separate epoch field would protect only clients that learn to send it,
 so the epoch is in the high bits of each position. A cursor from before the backup stays valid, and one in the lost range is
-refused. Two restores of one backup have the same epoch; a cursor of the first is then refused only because it is almost never
-the start of a record.
+refused. For two restores of one backup, see [bug-15-forced-recovery.md](bug-15-forced-recovery.md).

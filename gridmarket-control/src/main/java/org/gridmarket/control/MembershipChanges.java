@@ -4,6 +4,7 @@ import com.google.common.net.InternetDomainName;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -84,7 +85,7 @@ public final class MembershipChanges {
                 .forEach((marketId, copies) -> {
                     MarketAssignment assigned = view.findMarket(marketId);
                     if (assigned != null
-                            && assigned.equals(listedView.findMarket(marketId))
+                            && Objects.equals(assigned, listedView.findMarket(marketId))
                             && !assigned.getMove().getRunning()
                             && copies.size() == 1
                             && copies.get(0).getShardId() != assigned.getShardId()) {

@@ -2,18 +2,35 @@ package org.gridmarket.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestoredEpochsTest {
-    @Test
-    @ExpectedFailure("two restores of one backup share an epoch")
-    void secondRestoreRefusesAPositionOfTheFirst() {
-        long backupEndOffset = 100;
-        HistoryEpochs firstRestore = HistoryEpochs.INITIAL.startEpoch(backupEndOffset);
-        HistoryEpochs secondRestore = HistoryEpochs.INITIAL.startEpoch(backupEndOffset);
+    private static final long BACKUP_END_OFFSET = 100;
 
-        assertThat(secondRestore.isLost(firstRestore.toPosition(backupEndOffset + 50)))
-                .isTrue();
+    @Test
+    void secondRestoreRefusesAPositionOfTheFirst() {
+        HistoryEpochs firstRestore = HistoryEpochs.INITIAL.startEpoch(BACKUP_END_OFFSET, 7);
+        HistoryEpochs secondRestore = HistoryEpochs.INITIAL.startEpoch(BACKUP_END_OFFSET, -8);
+        long position = firstRestore.toPosition(BACKUP_END_OFFSET + 50);
+
+        assertThat(secondRestore.isLost(position)).isTrue();
+        assertThat(firstRestore.isLost(position)).isFalse();
+        assertThat(secondRestore.isLost(BACKUP_END_OFFSET)).isFalse();
+    }
+
+    @Test
+    void positionsRiseAndStayValidThroughManyRecoveries() {
+        HistoryEpochs epochs = new HistoryEpochs(List.of(BACKUP_END_OFFSET));
+        long position = epochs.toPosition(BACKUP_END_OFFSET);
+        assertThat(position).isEqualTo((1L << 52) + BACKUP_END_OFFSET);
+
+        for (long offset = BACKUP_END_OFFSET + 1; offset < BACKUP_END_OFFSET + 250; offset++) {
+            epochs = epochs.startEpoch(offset, -1);
+            assertThat(epochs.isLost(position)).isFalse();
+            assertThat(epochs.isLost(position + 2)).isTrue();
+            assertThat(epochs.toPosition(offset)).isGreaterThan(position);
+            position = epochs.toPosition(offset);
+        }
     }
 }

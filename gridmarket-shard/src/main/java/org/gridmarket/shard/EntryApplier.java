@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.HistoryEpochs;
@@ -58,7 +59,7 @@ public final class EntryApplier {
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
         this.changes = new ChangeLedger(header.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
-        this.epochs = new HistoryEpochs(header.getEpochStartPositionsList());
+        this.epochs = new HistoryEpochs(header.getEpochStartPositionsList(), header.getEpochNumbersList());
         this.handoff = new ShardHandoff(header.getHandoff(), markets, changes, output);
         this.operationExecutor = new OperationExecutor(markets, handoff, changes, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
@@ -101,7 +102,9 @@ public final class EntryApplier {
             monotonicMillis = entry.getMonotonicMillis();
             if (ReplicaDirectories.countRecoveries(term) > recoveryCount) {
                 recoveryCount = ReplicaDirectories.countRecoveries(term);
-                epochs = epochs.startEpoch(output.getRecords().getEndPosition());
+                epochs = epochs.startEpoch(
+                        output.getRecords().getEndPosition(),
+                        Hashing.combine(entry.getMarketMillis(), entry.getMonotonicMillis()));
                 markets.beginRecovery();
                 observer.onRecovery(markets.getQueries().getMarketMillis());
             }
@@ -136,6 +139,7 @@ public final class EntryApplier {
                 .setRecoveryCount(recoveryCount)
                 .setChanges(changes.captureState())
                 .addAllEpochStartPositions(epochs.startOffsets())
+                .addAllEpochNumbers(epochs.numbers())
                 .build();
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The first cell, which has the control shard and shards 1 to 3, is recovered from a node that missed a move. */
+/** The first cell, which has the control shard and shards 1, 3 and 5, is recovered from a node that missed a move. */
 @Timeout(180)
 class LostMoveTest {
     private static final String FEEDER_ID = "north-1";
@@ -42,9 +42,9 @@ class LostMoveTest {
 
     @Test
     void moveWithinAnotherCellIsRepaired() throws Exception {
-        loseMove(4, 5);
+        loseMove(4, 6);
 
-        awaitCondition().until(() -> readShardId() == 5);
+        awaitCondition().until(() -> readShardId() == 6);
         TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", FEEDER_ID, "after"));
         cluster.awaitHealthy();
     }
@@ -89,7 +89,7 @@ class LostMoveTest {
 
     private int readShardId() {
         ControlView view = new ControlView(new ClusterMaintenance(client).readState());
-        return view.hasRecovered() ? view.findMarket(FEEDER_ID).getShardId() : 0;
+        return view.findMarket(FEEDER_ID).getShardId();
     }
 
     private void awaitProblem(String prefix) {
