@@ -8,13 +8,27 @@ import org.gridmarket.core.state.Codec;
  * @param open whether the feeders should prepare. Otherwise the round has been committed
  * @param includedSlots 1 for each slot that the round balances
  * @param levelsWh for every slot, the root's load when it was last balanced. A feeder's target is its share of that
- * @param republishedSlots 1 for each slot whose loads have not all been in one tranche since its curve changed. The supplier
- *     was never paid the cost that transfers remove there, so they post no gain
+ * @param republishedSlots 1 for each slot whose import some feeder has not reported since its curve changed. A new value in
+ *     {@code importsWh} may then stem from trades on the old curve, so it does not change the supplier's payment
+ * @param importsWh for every slot, the tree's net import by each feeder's last report before a round for that slot
+ * @param suspendedSlots {@link #MEASURING} or {@link #AWAITING_ROUND} for each slot in which trades wait for a new level
  */
 public record BalancingRound(
-        long id, boolean open, SlotValues includedSlots, SlotValues levelsWh, SlotValues republishedSlots) {
-    static final BalancingRound NONE =
-            new BalancingRound(0, false, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
+        long id,
+        boolean open,
+        SlotValues includedSlots,
+        SlotValues levelsWh,
+        SlotValues republishedSlots,
+        SlotValues importsWh,
+        SlotValues suspendedSlots) {
+    /** The slot was suspended when the open round began, so the replies to that round give its exact import. */
+    public static final int MEASURING = 1;
+
+    /** The slot was suspended after the latest round began. */
+    public static final int AWAITING_ROUND = 2;
+
+    static final BalancingRound NONE = new BalancingRound(
+            0, false, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
 
     public boolean isPreparing(long epochSlot) {
         return open && includedSlots.get(epochSlot) != 0;
@@ -28,17 +42,42 @@ public record BalancingRound(
         return republishedSlots.get(epochSlot) != 0;
     }
 
-    public BalancingRound close(SlotValues newRepublishedSlots) {
-        return new BalancingRound(id, false, SlotValues.ZEROS, levelsWh, newRepublishedSlots);
+    public boolean isSuspended(long epochSlot) {
+        return suspendedSlots.get(epochSlot) != 0;
+    }
+
+    /** Returns whether this round is open and {@code other} is a different or a closed round. */
+    public boolean isOpenUnlike(BalancingRound other) {
+        return open && !(other.open && other.id == id);
+    }
+
+    /** Returns this round with {@code epochSlot} marked as republished and suspended. */
+    public BalancingRound withNewCurve(long epochSlot) {
+        return new BalancingRound(
+                id,
+                open,
+                includedSlots,
+                levelsWh,
+                republishedSlots.withValue(epochSlot, 1),
+                importsWh,
+                suspendedSlots.get(epochSlot) == MEASURING
+                        ? suspendedSlots
+                        : suspendedSlots.withValue(epochSlot, AWAITING_ROUND));
     }
 
     BalancingRound transfer(Codec codec) {
+        long newId = codec.transfer(id);
+        boolean newOpen = codec.transfer(open);
+        SlotValues newIncludedSlots = includedSlots.transfer(codec);
+        SlotValues newLevelsWh = levelsWh.transfer(codec);
         BalancingRound result = new BalancingRound(
-                codec.transfer(id),
-                codec.transfer(open),
-                includedSlots.transfer(codec),
-                levelsWh.transfer(codec),
-                republishedSlots.transfer(codec));
+                newId,
+                newOpen,
+                newIncludedSlots,
+                newLevelsWh,
+                republishedSlots.transfer(codec),
+                codec.getVersion() > 2 ? importsWh.transfer(codec) : newLevelsWh,
+                codec.getVersion() > 2 ? suspendedSlots.transfer(codec) : SlotValues.ZEROS);
         return codec.isReading() ? result : this;
     }
 }

@@ -16,6 +16,9 @@ import org.gridmarket.core.state.Codec;
  * @param demandsWh the import that limit prices stopped at an edge of a slice, or export if negative
  * @param requestCounts the number of feeders that request a round
  * @param republishedCounts the number of markets that require the slot in {@link BalancingRound#republishedSlots}
+ * @param knownImportsWh the net import by the last report of every feeder, also of those that are cut off
+ * @param suspendedCounts the number of markets that require the slot in {@link BalancingRound#suspendedSlots}
+ * @param receivedShare the share in the child's latest signal
  */
 public record SliceReport(
         long weight,
@@ -27,22 +30,47 @@ public record SliceReport(
         SlotValues importsWh,
         SlotValues demandsWh,
         SlotValues requestCounts,
-        SlotValues republishedCounts) {
+        SlotValues republishedCounts,
+        SlotValues knownImportsWh,
+        SlotValues suspendedCounts,
+        int receivedShare) {
     public static final SliceReport NONE = new SliceReport(
-            0, 0, 0, 0, 0, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
+            0,
+            0,
+            0,
+            0,
+            0,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            0);
 
     SliceReport transfer(Codec codec) {
+        long newWeight = codec.transfer(weight);
+        int newHeldShare = codec.transfer(heldShare);
+        int newReachableShare = codec.transfer(reachableShare);
+        int newReachableCount = codec.transfer(reachableCount);
+        long newPreparedRoundId = codec.transfer(preparedRoundId);
+        SlotValues newPreparedWh = preparedWh.transfer(codec);
+        SlotValues newImportsWh = importsWh.transfer(codec);
         SliceReport result = new SliceReport(
-                codec.transfer(weight),
-                codec.transfer(heldShare),
-                codec.transfer(reachableShare),
-                codec.transfer(reachableCount),
-                codec.transfer(preparedRoundId),
-                preparedWh.transfer(codec),
-                importsWh.transfer(codec),
+                newWeight,
+                newHeldShare,
+                newReachableShare,
+                newReachableCount,
+                newPreparedRoundId,
+                newPreparedWh,
+                newImportsWh,
                 demandsWh.transfer(codec),
                 requestCounts.transfer(codec),
-                republishedCounts.transfer(codec));
+                republishedCounts.transfer(codec),
+                codec.getVersion() > 2 ? knownImportsWh.transfer(codec) : newImportsWh,
+                codec.getVersion() > 2 ? suspendedCounts.transfer(codec) : SlotValues.ZEROS,
+                codec.getVersion() > 2 ? codec.transfer(receivedShare) : 0);
         return codec.isReading() ? result : this;
     }
 }

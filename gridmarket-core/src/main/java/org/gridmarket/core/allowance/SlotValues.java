@@ -32,6 +32,18 @@ public final class SlotValues {
         return index >= 0 && index < values.length ? values[(int) index] : 0;
     }
 
+    /** Returns a copy in which {@code epochSlot} has {@code value}. */
+    public SlotValues withValue(long epochSlot, long value) {
+        if (get(epochSlot) == value) {
+            return this;
+        }
+        long first = values.length == 0 ? epochSlot : Math.min(firstEpochSlot, epochSlot);
+        long[] newValues = new long[(int) (Math.max(firstEpochSlot + values.length, epochSlot + 1) - first)];
+        addTo(newValues, first);
+        newValues[(int) (epochSlot - first)] = value;
+        return copyOf(first, newValues);
+    }
+
     /** Adds the values to {@code sums}, whose first element belongs to {@code sumsEpochSlot}. */
     public void addTo(long[] sums, long sumsEpochSlot) {
         long offset = firstEpochSlot - sumsEpochSlot;

@@ -23,10 +23,11 @@ final class BalancingHandler implements FeederSlices.Listener {
     @Override
     public void onDepthGranted(int slot) {
         book.depthWait.retrySlot(slot);
+        book.releaseWait.retrySlot(slot);
     }
 
     @Override
     public boolean isFillWaiting(int slot) {
-        return book.depthWait.isWaitingIn(slot);
+        return book.depthWait.isWaitingIn(slot) || book.releaseWait.isWaitingIn(slot);
     }
 }

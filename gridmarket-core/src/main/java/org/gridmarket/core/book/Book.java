@@ -36,6 +36,8 @@ final class Book {
     final Ledger ledger;
     final FeederSlices slices;
     final DepthWait depthWait = new DepthWait(this);
+    final DepthWait releaseWait = new DepthWait(this);
+    final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final MarketMaker maker;
     final Offers offers;
 
@@ -186,6 +188,7 @@ final class Book {
     void closeSlot() {
         slices.closeSlot();
         depthWait.closeSlot();
+        releaseWait.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -216,6 +219,11 @@ final class Book {
         ledger.transfer(codec);
         slices.transfer(codec);
         depthWait.transfer(codec);
+        if (codec.getVersion() > 2) {
+            releaseWait.transfer(codec);
+        }
+        deliveredFloors.transfer(codec);
+        maker.transfer(codec);
 
         offers.transfer(codec);
         codec.transferBits(changedRows);

@@ -113,9 +113,8 @@ final class CommandHandler {
         int[] savedRow = orders.copyRow(order);
         setTerms(order, terms);
         long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-        long keptWh = releaser.previewRelease(order);
-        boolean fillable = keptWh >= 0
-                && keptWh + matcher.computeFillableWh(order, keptWh, quoteVersion, advanceLimitWh) >= terms.energyWh();
+        long keptWh = releaser.previewRelease(order, quoteVersion);
+        boolean fillable = keptWh >= 0 && matcher.planAtQuote(order, keptWh, quoteVersion, advanceLimitWh);
         orders.restoreRow(order, savedRow);
         return fillable ? advanceLimitWh : UNFILLABLE;
     }

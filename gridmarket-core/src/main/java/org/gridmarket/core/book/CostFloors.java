@@ -31,9 +31,14 @@ final class CostFloors {
         for (int fill = 0; fill < schedule.size(); fill++) {
             int slot = horizon.getSlot(schedule.getStart(fill));
             if (slot >= 0 && schedule.getEnergyWh(fill) > 0) {
-                addFloor(slot, (int) -Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill)), sign);
+                addFloor(slot, computeFloor(schedule, fill), sign);
             }
         }
+    }
+
+    /** Returns the floor that {@code fill} sets. The fill must have energy. */
+    static int computeFloor(Schedule schedule, int fill) {
+        return (int) -Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill));
     }
 
     private void addFloor(int slot, int floor, int sign) {

@@ -79,7 +79,7 @@ final class Crosser {
         plan.compute(orders, order, book.readSchedule(order));
         int fill = schedule.findFirstEndingAfter(start);
         return fill < schedule.size() && schedule.getStart(fill) == start && schedule.givesRelief(fill)
-                ? plan.getReleasedWatts(schedule, fill)
+                ? schedule.getWatts(fill) - plan.getKeptWatts(fill)
                 : 0;
     }
 

@@ -6,8 +6,8 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * Makes a fill beyond the feeder's slice wait for balancing rounds, so that it does not pay the next tranche's price while
- * other feeders hold cheaper supply. After a timeout, or while the root is unreachable, it pays that price.
+ * Makes a feeder's fills, or its releases, beyond its slice wait for balancing rounds, so that they do not trade at the next
+ * tranche's price while other feeders hold better depth. After a timeout, or while the root is unreachable, they trade at that price.
  */
 final class DepthWait {
     private static final int TIMEOUT_MILLIS = 3000;
@@ -22,23 +22,42 @@ final class DepthWait {
     private long deadlineMillis = NO_DEADLINE;
     private long marketDeadlineMillis = NO_DEADLINE;
 
+    /** Whether a slot has been retried since {@link #pollRetry}. */
+    private boolean retryDue;
+
     DepthWait(Book book) {
         this.book = book;
     }
 
-    /** Returns the part of a fill of {@code energyWh} in {@code row} that must wait, and starts its timeout. */
-    long deferExcess(int row, long energyWh) {
-        // In the running slot, a wait would lose energy.
-        long excessWh = Horizon.toSlot(row) == 0 ? 0 : book.maker.computeExcessWh(row, energyWh);
+    /**
+     * Returns the part of a trade of {@code energyWh} in {@code row} that must wait, and starts its timeout.
+     *
+     * @param avoidsSpread whether the part beyond the slice waits. In a suspended slot all of the trade waits, without a timeout
+     */
+    long deferExcess(int row, long energyWh, boolean avoidsSpread) {
+        boolean suspended = book.slices.isSuspended(Horizon.toSlot(row));
+        long excessWh = suspended ? energyWh : avoidsSpread ? book.maker.computeExcessWh(row, energyWh) : 0;
+        if (excessWh > 0 && suspended) {
+            restartTimeouts();
+        }
         if (excessWh == 0 || hasExpired() || !book.boundary.canReachRoot()) {
             return 0;
         }
         if (deadlineMillis == NO_DEADLINE) {
-            deadlineMillis = book.horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
-            marketDeadlineMillis = book.horizon.getClock().getMarketMillis() + MARKET_TIMEOUT_MILLIS;
+            restartTimeouts();
         }
         waitingSlots.set(Horizon.toSlot(row));
         return excessWh;
+    }
+
+    void restartTimeouts() {
+        deadlineMillis = book.horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
+        marketDeadlineMillis = book.horizon.getClock().getMarketMillis() + MARKET_TIMEOUT_MILLIS;
+    }
+
+    /** Restarts the real timeout after part of a waiting trade has executed, because a round brings at most one slice of a tranche. */
+    void recordProgress() {
+        deadlineMillis = book.horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
     }
 
     private boolean hasExpired() {
@@ -56,8 +75,16 @@ final class DepthWait {
 
     /** Makes the next pass over the queue consider {@code slot}. */
     void retrySlot(int slot) {
+        retryDue |= waitingSlots.get(slot);
         waitingSlots.clear(slot);
         book.offers.markImproved(slot, slot + 1, ScanPriority.PROMPT);
+    }
+
+    /** Returns whether a wait has ended since the last call. */
+    boolean pollRetry() {
+        boolean due = retryDue;
+        retryDue = false;
+        return due;
     }
 
     void retryIfExpired() {
@@ -84,5 +111,6 @@ final class DepthWait {
             deadlineMillis = codec.transfer(deadlineMillis);
             marketDeadlineMillis = codec.transfer(marketDeadlineMillis);
         }
+        retryDue = codec.getVersion() > 2 && codec.transfer(retryDue);
     }
 }

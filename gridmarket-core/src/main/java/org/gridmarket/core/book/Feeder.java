@@ -254,7 +254,9 @@ public final class Feeder implements Allocator {
         if (curtailer.curtail()) {
             requestCurvesNow();
         }
+        book.releaseWait.retryIfExpired();
         queueServer.servePendingReleases();
+        book.releaseWait.finishPass();
         book.depthWait.retryIfExpired();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
@@ -273,6 +275,7 @@ public final class Feeder implements Allocator {
         boolean busy = curtailer.isActive()
                 || book.slices.isReportDue()
                 || book.depthWait.isWaiting()
+                || book.releaseWait.isWaiting()
                 || releaser.isRetryDue()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : closer.getNextExpiryMillis();

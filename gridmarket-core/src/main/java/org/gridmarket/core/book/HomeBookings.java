@@ -19,6 +19,8 @@ final class HomeBookings {
     private @Nullable DeviceLoad siblingLoad;
     private @Nullable CostFloors costFloors;
     private int usableWatts;
+    private long deliveredSlot;
+    private int deliveredFloor;
 
     // Valid only with a sibling load.
     private int ratingWatts;
@@ -38,6 +40,10 @@ final class HomeBookings {
         costFloors = orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0
                 ? loadCostFloors(book, order, opposite)
                 : null;
+        deliveredSlot = book.deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
+        deliveredFloor = deliveredSlot < 0
+                ? CostFloors.NO_FLOOR
+                : book.deliveredFloors.getFloor(orders.getHome(order), opposite);
     }
 
     private DeviceLoad loadSiblings(Book book, int order) {
@@ -130,7 +136,8 @@ final class HomeBookings {
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */
     int getCostFloor(int slot) {
-        return costFloors == null ? CostFloors.NO_FLOOR : costFloors.getFloor(slot);
+        int floor = costFloors == null ? CostFloors.NO_FLOOR : costFloors.getFloor(slot);
+        return slot == deliveredSlot ? Math.max(floor, deliveredFloor) : floor;
     }
 
     /** Scales {@code energyWh} down by the factor by which the device's queued orders exceed its rating in the current slot. */

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
@@ -16,6 +17,11 @@ final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
     private static final int MIN_REQUEST_SECONDS = 36;
 
+    /** 25p: the most supply spread that an order pays to fill at its command. See journal/supply-depth.md. */
+    private static final long MAX_COMMAND_SPREAD = 25_000_000;
+
+    private record PlannedFill(int slot, long startSecond, int seconds, int watts) {}
+
     private final Book book;
     private final Trader trader;
 
@@ -30,8 +36,11 @@ final class Matcher {
     /** The energy of the order being filled that waits for a balancing round. */
     private long waitingWh;
 
-    /** Whether the current fill may complete an order at its command, and so does not wait for depth. */
-    private boolean completing;
+    /** The supply spread that an order at its command may still pay instead of waiting for depth, or -1. */
+    private long spreadBudget = -1;
+
+    /** The fills that {@link #planAtQuote} has chosen for {@link #fillAtQuote}, if whole seconds decide whether the order fills. */
+    private final List<PlannedFill> plannedFills = new ArrayList<>();
 
     Matcher(Book book, Trader trader) {
         this.book = book;
@@ -53,19 +62,27 @@ final class Matcher {
         }
     }
 
-    /** Fills the order at its command. If its advance limit allows a whole fill, no part waits for depth. */
+    /** Fills the order at its command. If its advance limit allows a whole fill, it pays a small spread rather than wait for depth. */
     void fillAtCommand(int order) {
         if (orders.getUnfilledWh(order) > 0) {
             long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-            completing = advanceLimitWh >= orders.getEnergyWh(order);
+            spreadBudget = advanceLimitWh >= orders.getEnergyWh(order) ? MAX_COMMAND_SPREAD : -1;
             fillSegments(order, Command.NO_QUOTE, advanceLimitWh, false);
-            completing = false;
+            spreadBudget = -1;
         }
     }
 
     /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
     void fillAtQuote(int order, long quoteVersion, long advanceLimitWh) {
-        fillSegments(order, quoteVersion, advanceLimitWh, false);
+        if (plannedFills.isEmpty()) {
+            fillSegments(order, quoteVersion, advanceLimitWh, false);
+            return;
+        }
+        homeBookings.load(book, order);
+        for (PlannedFill fill : plannedFills) {
+            trader.increase(order, fill.slot(), fill.startSecond(), fill.seconds(), fill.watts(), false);
+        }
+        orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
     /** Fills the order while others wait, so that it yields part slots at the gate too. */
@@ -133,24 +150,39 @@ final class Matcher {
             book.slices.requestDepth(getSegmentRow(order), availableWh - energyWh);
         }
         if (energyWh > 0) {
+            if (deferredWh > 0) {
+                book.depthWait.recordProgress();
+            }
             int seconds = segments.getSeconds(segment);
-            long totalWh = segments.getHeldWh(segment) + energyWh;
-            // The last watts add no whole Wh, but taking them leaves no unusable remainder of headroom.
-            long watts = totalWh == Units.computeEnergyWh(maxWatts, seconds)
-                    ? maxWatts
-                    : Units.computePowerWatts(totalWh, seconds);
+            int watts = computeFillWatts(segment, energyWh, maxWatts);
             if (orders.isBelowMinimum(order, watts)) {
                 return fillStartOfSegment(order, segment, energyWh, maxWatts);
             }
-            trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
+            trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, watts, false);
         }
         return energyWh + deferredWh;
     }
 
+    /** Returns the power at which the segment holds {@code energyWh} more. */
+    private int computeFillWatts(int segment, long energyWh, long maxWatts) {
+        int seconds = segments.getSeconds(segment);
+        long totalWh = segments.getHeldWh(segment) + energyWh;
+        // The last watts add no whole Wh, but taking them leaves no unusable remainder of headroom.
+        return (int)
+                (totalWh == Units.computeEnergyWh(maxWatts, seconds)
+                        ? maxWatts
+                        : Units.computePowerWatts(totalWh, seconds));
+    }
+
     /** Returns the part of {@code energyWh} that waits for depth: all of it, if the rest would be below the minimum power. */
     private long deferExcess(int order, int segment, long energyWh) {
-        long excessWh =
-                completing || evaluator.namesQuote() ? 0 : book.depthWait.deferExcess(getSegmentRow(order), energyWh);
+        int row = getSegmentRow(order);
+        long spread = spreadBudget < 0 ? 0 : Math.max(0, book.maker.computeSpread(row, energyWh));
+        boolean paysSpread = spread <= spreadBudget;
+        spreadBudget -= paysSpread ? spread : 0;
+        // In the running slot, a wait would lose energy.
+        long excessWh = book.depthWait.deferExcess(
+                row, energyWh, !paysSpread && !evaluator.namesQuote() && segments.getSlot() > 0);
         return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
     }
 
@@ -162,19 +194,75 @@ final class Matcher {
 
     /** Delivers a small remainder at the minimum power. Returns the energy, which is less only if whole seconds cannot give it. */
     private long fillStartOfSegment(int order, int segment, long energyWh, long maxWatts) {
-        long watts = orders.getMinWatts(order);
-        int seconds = (int) Math.min(segments.getSeconds(segment), Units.computeMaxSeconds(energyWh, watts));
-        if (seconds == 0 || segments.getHeldWatts(segment) > 0) {
-            return 0;
+        ShortFill fill = createShortFill(order, segment, energyWh, maxWatts);
+        if (fill.seconds() > 0) {
+            trader.increase(order, segments.getSlot(), segments.getStart(segment), fill.seconds(), fill.watts(), false);
         }
-        watts = IntegerMath.clamp(Units.computePowerWatts(energyWh, seconds), watts, maxWatts);
-        trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, (int) watts, false);
-        return Units.computeEnergyWh(watts, seconds);
+        return fill.getEnergyWh();
     }
 
-    /** Returns a lower bound on what {@link #fillAtQuote} would add to the workspace's schedule, which holds {@code filledWh}. */
-    long computeFillableWh(int order, long filledWh, long quoteVersion, long advanceLimitWh) {
+    /** A segment that already holds a fill has no room for a shorter one. */
+    private ShortFill createShortFill(int order, int segment, long energyWh, long maxWatts) {
+        int maxSeconds = segments.getHeldWatts(segment) > 0 ? 0 : segments.getSeconds(segment);
+        return ShortFill.of(energyWh, orders.getMinWatts(order), maxWatts, maxSeconds);
+    }
+
+    /** Returns whether {@link #fillAtQuote} will complete the workspace's schedule, which holds {@code filledWh}. */
+    boolean planAtQuote(int order, long filledWh, long quoteVersion, long advanceLimitWh) {
+        plannedFills.clear();
+        long unfilledWh = orders.getEnergyWh(order) - filledWh;
+        if (unfilledWh <= 0) {
+            return true;
+        }
+        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
+            if (book.slices.isSuspended(slot)) {
+                return false;
+            }
+        }
         collectSlots(order, quoteVersion, advanceLimitWh <= filledWh, false);
+        // Up to this power a second gives at most one Wh, so a shorter fill can deliver any remainder.
+        return orders.getMinWatts(order) <= Units.SECONDS_PER_HOUR
+                ? computeFillableWh(order, advanceLimitWh - filledWh) >= unfilledWh
+                : planFills(order, unfilledWh, advanceLimitWh - filledWh);
+    }
+
+    /** Plans fills in the collected slots, cheapest first, and returns whether they give exactly {@code energyWh}. */
+    private boolean planFills(int order, long energyWh, long maxAdvanceWh) {
+        long unfilledWh = energyWh;
+        long advanceWh = maxAdvanceWh;
+        while (unfilledWh > 0 && !slots.isEmpty() && schedule.size() + plannedFills.size() < Schedule.MAX_SIZE) {
+            collectSegments(order, slots.pollCheapest());
+            boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
+            long plannedWh = segments.size() == 0
+                    ? 0
+                    : planFirstSegment(order, limited ? Math.min(advanceWh, unfilledWh) : unfilledWh);
+            unfilledWh -= plannedWh;
+            advanceWh -= limited ? plannedWh : 0;
+        }
+        return unfilledWh == 0;
+    }
+
+    /** Returns the energy of the planned fill. */
+    private long planFirstSegment(int order, long maxWh) {
+        long maxWatts = computeMaxWatts(order, 0);
+        long energyWh = limitByCost(order, computeAvailableWh(0, maxWatts, maxWh));
+        if (energyWh == 0) {
+            return 0;
+        }
+        int watts = computeFillWatts(0, energyWh, maxWatts);
+        if (!orders.isBelowMinimum(order, watts)) {
+            plannedFills.add(new PlannedFill(segments.getSlot(), segments.getStart(0), segments.getSeconds(0), watts));
+            return energyWh;
+        }
+        ShortFill fill = createShortFill(order, 0, energyWh, maxWatts);
+        if (fill.seconds() > 0) {
+            plannedFills.add(new PlannedFill(segments.getSlot(), segments.getStart(0), fill.seconds(), fill.watts()));
+        }
+        return fill.getEnergyWh();
+    }
+
+    /** Returns a lower bound on the energy that the collected slots can add to the workspace's schedule. */
+    private long computeFillableWh(int order, long advanceWh) {
         long limitedWh = 0;
         long unlimitedWh = 0;
         for (int fillCount = schedule.size();
@@ -189,7 +277,7 @@ final class Matcher {
                 unlimitedWh += limited ? 0 : energyWh;
             }
         }
-        return unlimitedWh + IntegerMath.clamp(advanceLimitWh - filledWh, 0, limitedWh);
+        return unlimitedWh + IntegerMath.clamp(advanceWh, 0, limitedWh);
     }
 
     private long computeMaxWatts(int order, int segment) {

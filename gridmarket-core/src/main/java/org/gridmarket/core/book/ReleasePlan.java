@@ -7,6 +7,7 @@ import org.gridmarket.core.order.Schedule;
 /** How much of each fill still fits an order's terms. It is scratch space. */
 final class ReleasePlan {
     private final int[] keptWatts = new int[Schedule.MAX_SIZE];
+    private final int[] keptSeconds = new int[Schedule.MAX_SIZE];
 
     /** Plans for the order's undelivered {@code schedule}, and returns whether anything is to be released. */
     boolean compute(OrderTable orders, int order, Schedule schedule) {
@@ -14,14 +15,16 @@ final class ReleasePlan {
         long excessWh = (long) orders.getFilledWh(order) - orders.getEnergyWh(order);
         int reliefFill = -1;
         for (int fill = 0; fill < schedule.size(); fill++) {
-            boolean inWindow = !orders.isCancelled(order)
+            boolean fits = !orders.isCancelled(order)
                     && schedule.getStart(fill) >= orders.getEarliestStart(order)
-                    && schedule.getEnd(fill) <= orders.getDeadline(order);
+                    && schedule.getEnd(fill) <= orders.getDeadline(order)
+                    && schedule.getAmount(fill) <= (long) orders.getMaxCost(order) * schedule.getEnergyWh(fill);
             boolean overlaps = reliefFill >= 0 && schedule.getStart(fill) < schedule.getEnd(reliefFill);
             int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
             reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
-            keptWatts[fill] = inWindow ? Math.min(schedule.getWatts(fill), maxWatts) : 0;
-            dropIfBelowMinimum(orders, order, fill);
+            int watts = Math.min(schedule.getWatts(fill), maxWatts);
+            keptWatts[fill] = fits && !orders.isBelowMinimum(order, watts) ? watts : 0;
+            keptSeconds[fill] = schedule.getSeconds(fill);
             if (keptWatts[fill] < schedule.getWatts(fill)) {
                 releasing = true;
                 excessWh -= getReleasedWh(schedule, fill);
@@ -32,19 +35,40 @@ final class ReleasePlan {
             if (fill < 0) {
                 break;
             }
-            long keptWh = Units.computeEnergyWh(keptWatts[fill], schedule.getSeconds(fill));
-            keptWatts[fill] = (int) Units.computePowerWatts(Math.max(0, keptWh - excessWh), schedule.getSeconds(fill));
-            dropIfBelowMinimum(orders, order, fill);
+            long keptWh = getKeptWh(fill);
+            keepEnergy(schedule, fill, Math.max(0, keptWh - excessWh), orders.getMinWatts(order), keptWatts[fill]);
             excessWh -= keptWh;
             releasing = true;
         }
         return releasing;
     }
 
-    /** The matcher then places the remaining energy again, as a shorter fill. */
-    private void dropIfBelowMinimum(OrderTable orders, int order, int fill) {
-        if (orders.isBelowMinimum(order, keptWatts[fill])) {
-            keptWatts[fill] = 0;
+    /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. */
+    private void keepEnergy(Schedule schedule, int fill, long energyWh, int minWatts, int maxWatts) {
+        keptSeconds[fill] = schedule.getSeconds(fill);
+        keptWatts[fill] = (int) Units.computePowerWatts(energyWh, keptSeconds[fill]);
+        if (keptWatts[fill] > 0 && keptWatts[fill] < minWatts) {
+            ShortFill kept = ShortFill.of(energyWh, minWatts, maxWatts, keptSeconds[fill]);
+            keptWatts[fill] = canShorten(schedule, fill) ? kept.watts() : 0;
+            keptSeconds[fill] = kept.seconds();
+        }
+    }
+
+    /** Part-slot fills never overlap, so a fill with another on top of it cannot become one. */
+    private static boolean canShorten(Schedule schedule, int fill) {
+        return fill + 1 == schedule.size() || schedule.getStart(fill + 1) >= schedule.getEnd(fill);
+    }
+
+    /** Keeps {@code energyWh} more of a fill than planned, or all of it if the rest cannot be released by itself. */
+    void deferRelease(Schedule schedule, int fill, long energyWh, int minWatts) {
+        boolean partial = energyWh < getReleasedWh(schedule, fill)
+                && schedule.getWatts(fill) >= minWatts
+                && canShorten(schedule, fill);
+        if (partial) {
+            keepEnergy(schedule, fill, getKeptWh(fill) + energyWh, minWatts, schedule.getWatts(fill));
+        } else {
+            keptWatts[fill] = schedule.getWatts(fill);
+            keptSeconds[fill] = schedule.getSeconds(fill);
         }
     }
 
@@ -63,8 +87,21 @@ final class ReleasePlan {
         return costliestFill;
     }
 
+    int getKeptWatts(int fill) {
+        return keptWatts[fill];
+    }
+
+    int getKeptSeconds(int fill) {
+        return keptSeconds[fill];
+    }
+
+    boolean isShortened(Schedule schedule, int fill) {
+        return keptWatts[fill] > 0 && keptSeconds[fill] < schedule.getSeconds(fill);
+    }
+
+    /** Returns the highest power that is released at any instant of the fill. */
     int getReleasedWatts(Schedule schedule, int fill) {
-        return schedule.getWatts(fill) - keptWatts[fill];
+        return schedule.getWatts(fill) - (isShortened(schedule, fill) ? 0 : keptWatts[fill]);
     }
 
     long sumReleasedWh(Schedule schedule) {
@@ -75,7 +112,11 @@ final class ReleasePlan {
         return energyWh;
     }
 
-    private long getReleasedWh(Schedule schedule, int fill) {
-        return schedule.getEnergyWh(fill) - Units.computeEnergyWh(keptWatts[fill], schedule.getSeconds(fill));
+    long getReleasedWh(Schedule schedule, int fill) {
+        return schedule.getEnergyWh(fill) - getKeptWh(fill);
+    }
+
+    private long getKeptWh(int fill) {
+        return Units.computeEnergyWh(keptWatts[fill], keptSeconds[fill]);
     }
 }

@@ -1,14 +1,21 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
-/** Releases the fills that no longer fit an order's terms. What others rely on stays firm and waits for headroom. */
+/**
+ * Releases the fills that no longer fit an order's terms. What others rely on stays firm and waits for headroom. What the
+ * feeder's slice would refund below its value at the supply point waits for depth.
+ */
 final class Releaser {
+    /** 0.1p: a smaller loss on the release of one fill is not worth a balancing round. */
+    private static final long MAX_IGNORED_LOSS = 100_000;
+
     private final Book book;
     private final Trader trader;
     private final OrderTable orders;
@@ -37,14 +44,62 @@ final class Releaser {
             pending = false;
             prefetchReleasedSlots();
             for (int fill = schedule.size() - 1; fill >= 0; fill--) {
-                int watts = plan.getReleasedWatts(schedule, fill);
-                if (watts > 0 && trader.reduce(order, fill, watts, FillKind.RELEASE) < watts) {
-                    pending = true;
-                    awaitHeadroom(order, fill);
+                if (plan.getReleasedWatts(schedule, fill) > 0) {
+                    pending |= awaitDepth(order, fill);
+                    if (!releaseFill(order, fill)) {
+                        pending = true;
+                        awaitHeadroom(order, fill);
+                    }
                 }
             }
         }
         orders.setReleasePending(order, pending);
+    }
+
+    /** Returns whether the headroom allowed all of the planned release. */
+    private boolean releaseFill(int order, int fill) {
+        boolean shortened = plan.isShortened(schedule, fill);
+        int watts = schedule.getWatts(fill) - plan.getKeptWatts(fill);
+        return trader.reduce(order, fill, watts, FillKind.RELEASE) >= watts
+                && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
+    }
+
+    /** Takes the part of the fill's release that waits for a balancing round out of the plan, and returns whether there is one. */
+    private boolean awaitDepth(int order, int fill) {
+        int row = getReleaseRow(order, fill);
+        long energyWh = plan.getReleasedWh(schedule, fill);
+        boolean losing = losesRefund(row, fill, 0);
+        if (losing && !orders.isReleasePending(order)) {
+            book.releaseWait.restartTimeouts();
+        }
+        long deferredWh = book.releaseWait.deferExcess(row, energyWh, losing);
+        if (deferredWh == 0) {
+            return false;
+        }
+        book.slices.requestDepth(row, deferredWh);
+        plan.deferRelease(schedule, fill, deferredWh, orders.getMinWatts(order));
+        if (plan.getReleasedWh(schedule, fill) > 0) {
+            book.releaseWait.restartTimeouts();
+        }
+        return true;
+    }
+
+    /** Returns whether the slice would lower the refund of the fill's planned release, after {@code releasedWh} in its slot. */
+    private boolean losesRefund(int row, int fill, long releasedWh) {
+        long energyWh = plan.getReleasedWh(schedule, fill);
+        return book.maker.computeSpread(row, releasedWh + energyWh) - book.maker.computeSpread(row, releasedWh)
+                        > MAX_IGNORED_LOSS
+                && computeValue(row, releasedWh, energyWh) + schedule.prorateAmount(fill, energyWh) > MAX_IGNORED_LOSS;
+    }
+
+    private long computeValue(int row, long releasedWh, long energyWh) {
+        return book.maker.computeValue(row, releasedWh + energyWh) - book.maker.computeValue(row, releasedWh);
+    }
+
+    private int getReleaseRow(int order, int fill) {
+        return Horizon.toRow(
+                book.horizon.getSlot(schedule.getStart(fill)),
+                orders.getDirection(order).getOpposite());
     }
 
     private void prefetchReleasedSlots() {
@@ -56,9 +111,7 @@ final class Releaser {
     }
 
     private void awaitHeadroom(int order, int fill) {
-        int row = Horizon.toRow(
-                book.horizon.getSlot(schedule.getStart(fill)),
-                orders.getDirection(order).getOpposite());
+        int row = getReleaseRow(order, fill);
         awaitedRows.set(row);
         if (!book.hasReportedQueue(row)) {
             book.curveTimer.request(ScanPriority.PROMPT);
@@ -75,7 +128,7 @@ final class Releaser {
 
     /** Returns whether the pending releases are worth another attempt, which the caller must then make for all. */
     boolean pollRetry() {
-        boolean due = retryDue;
+        boolean due = book.releaseWait.pollRetry() || retryDue;
         for (int row = awaitedRows.nextSetBit(0); row >= 0 && !due; row = awaitedRows.nextSetBit(row + 1)) {
             due = book.offers.getFreeWatts(row) > 0;
         }
@@ -89,19 +142,46 @@ final class Releaser {
     /**
      * Leaves the workspace's schedule as {@link #releaseExcess} would, without trading.
      *
-     * @return the filled energy that would remain, or -1 if a release would have to wait
+     * @return the filled energy that would remain, or -1 if a release would have to wait or be priced outside
+     *     {@code quoteVersion}
      */
-    long previewRelease(int order) {
+    long previewRelease(int order, long quoteVersion) {
         plan.compute(orders, order, book.readSchedule(order));
         long filledWh = orders.getFilledWh(order) - plan.sumReleasedWh(schedule);
+        int previousRow = -1;
+        long releasedWh = 0;
         for (int fill = schedule.size() - 1; fill >= 0; fill--) {
             int watts = plan.getReleasedWatts(schedule, fill);
-            if (watts > trader.getReducibleWatts(order, fill, FillKind.RELEASE)) {
+            if (watts == 0) {
+                continue;
+            }
+            int row = getReleaseRow(order, fill);
+            releasedWh = row == previousRow ? releasedWh : 0;
+            previousRow = row;
+            if (watts > trader.getReducibleWatts(order, fill, FillKind.RELEASE)
+                    || !canReleaseAtQuote(row, fill, releasedWh, quoteVersion)) {
                 return -1;
             }
-            schedule.update(fill, schedule.getWatts(fill) - watts, 0);
+            releasedWh += plan.getReleasedWh(schedule, fill);
+            if (plan.isShortened(schedule, fill)) {
+                schedule.shorten(fill, plan.getKeptSeconds(fill), 0);
+            }
+            schedule.update(fill, plan.getKeptWatts(fill), 0);
         }
         return filledWh;
+    }
+
+    /** Returns whether the release executes at once, and no worse than at the fill's own price or the quote's. */
+    private boolean canReleaseAtQuote(int row, int fill, long releasedWh, long quoteVersion) {
+        long energyWh = plan.getReleasedWh(schedule, fill);
+        int price = book.quotes.getPrice(quoteVersion, Horizon.toSlot(row));
+        long quotedValue = price == Boundary.NO_PRICE
+                ? Long.MIN_VALUE
+                : energyWh * Horizon.toDirection(row).getSign() * price;
+        return !book.slices.isSuspended(Horizon.toSlot(row))
+                && !losesRefund(row, fill, releasedWh)
+                && computeValue(row, releasedWh, energyWh)
+                        <= Math.max(quotedValue, -schedule.prorateAmount(fill, energyWh));
     }
 
     void transfer(Codec codec) {

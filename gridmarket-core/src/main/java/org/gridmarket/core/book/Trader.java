@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.network.Direction;
@@ -53,11 +54,24 @@ final class Trader {
         if (schedule.size() > 0 && schedule.getStart(0) < nowSecond) {
             int slot = horizon.getSlot(nowSecond);
             int oldWatts = getPartSlotWatts(slot);
+            recordDeliveredFloors(order, slot, nowSecond);
             schedule.dropBefore(nowSecond);
             int watts = oldWatts == 0 ? 0 : getPartSlotWatts(slot) - oldWatts;
             if (watts < 0) {
                 movePosition(order, slot, watts, false);
                 wakeSiblings(order, slot);
+            }
+        }
+    }
+
+    private void recordDeliveredFloors(int order, int slot, long nowSecond) {
+        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < nowSecond; fill++) {
+            if (schedule.getStart(fill) >= horizon.getStartSecond(slot) && schedule.getEnergyWh(fill) > 0) {
+                book.deliveredFloors.addFloor(
+                        horizon.toEpochSlot(slot),
+                        orders.getHome(order),
+                        orders.getDirection(order),
+                        CostFloors.computeFloor(schedule, fill));
             }
         }
     }
@@ -115,6 +129,37 @@ final class Trader {
         return (int) reducedWatts;
     }
 
+    /** Releases all of a fill after its first {@code seconds}, and returns whether the headroom allowed that. */
+    boolean shorten(int order, int fill, int seconds) {
+        int watts = schedule.getWatts(fill);
+        if (getReducibleWatts(order, fill, FillKind.RELEASE) < watts) {
+            return false;
+        }
+        int slot = horizon.getSlot(schedule.getStart(fill));
+        int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
+        long paidAmount = schedule.prorateAmount(fill, -energyWh);
+        long value = postTrade(order, slot, energyWh, -paidAmount, Long.MAX_VALUE, false);
+        long amount = Math.max(value, -paidAmount);
+        int sign = orders.getDirection(order).getSign();
+        event.addChange(
+                FillKind.RELEASE,
+                schedule.getStart(fill) + seconds,
+                schedule.getEnd(fill),
+                -sign * watts,
+                sign * energyWh,
+                amount,
+                amount - value);
+        orders.addFilledWh(order, energyWh);
+        if (schedule.givesRelief(fill)) {
+            movePosition(order, slot, -watts, true);
+        }
+        int oldPartSlotWatts = getPartSlotWatts(slot);
+        schedule.shorten(fill, seconds, schedule.getAmount(fill) - paidAmount);
+        movePosition(order, slot, getPartSlotWatts(slot) - oldPartSlotWatts, false);
+        wakeSiblings(order, slot);
+        return true;
+    }
+
     /** Releases {@code watts} of a fill against an equal change of another order, so that it needs no headroom. */
     void releaseCrossed(int order, int fill, int watts) {
         change(
@@ -148,23 +193,27 @@ final class Trader {
     }
 
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-
-        Direction direction = orders.getDirection(order);
         int energyWh = computeChangeWh(fill, newWatts);
+        long minAmount = kind == FillKind.FILL
+                ? (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh
+                : -schedule.prorateAmount(fill, -energyWh);
+        long maxAmount = kind == FillKind.CURTAILMENT ? minAmount : Long.MAX_VALUE;
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed);
+        long amount = IntegerMath.clamp(value, minAmount, maxAmount);
+        updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
+    }
+
+    /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
+    private long postTrade(int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed) {
+        Direction direction = orders.getDirection(order);
         int importWh = direction.getSign() * energyWh;
         long[] oldAccounts = book.beginPosting(slot);
-
         long value = book.maker.trade(slot, importWh, crossed);
-        long amount = switch (kind) {
-            case FILL -> Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
-            case RELEASE -> Math.max(value, -schedule.prorateAmount(fill, -energyWh));
-            case CURTAILMENT -> -schedule.prorateAmount(fill, -energyWh);
-        };
+        long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh);
-
-        updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
+        return value;
     }
 
     /**

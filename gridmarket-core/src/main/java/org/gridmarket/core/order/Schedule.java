@@ -144,6 +144,12 @@ public final class Schedule {
         }
     }
 
+    /** Cuts a fill to its first {@code seconds}, so that it gives no relief. No other fill may lie on top of it. */
+    public void shorten(int fill, int seconds, long amount) {
+        cells[fill * STRIDE + WATTS] = getWatts(fill);
+        setAmountAndDuration(fill, amount, seconds);
+    }
+
     /** Drops what lies before {@code second}: it is delivered and can no longer change. */
     public void dropBefore(long second) {
         for (int fill = 0; fill < size && getStart(fill) < second; ) {

@@ -8,6 +8,7 @@ import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.supply.EnergyPricer;
 import org.gridmarket.core.supply.FeederSlices;
@@ -20,7 +21,8 @@ import org.gridmarket.core.time.Horizon;
  * <pre>price = energy price + import rent - export rent
  * rent  = max(own level, boundary level) on the {@link RentCurve} </pre>
  *
- * From the gate on, the own level is the one that clears the real queue.
+ * From the gate on, the own level is the one that clears the real queue. A trade against the flow receives the rent only as far
+ * as the {@link RentBalances} cover it.
  */
 public final class MarketMaker {
     private final Boundary boundary;
@@ -28,6 +30,7 @@ public final class MarketMaker {
     private final Ledger ledger;
     private final Table rows;
     private final EnergyPricer energy;
+    private final RentBalances rentBalances;
 
     public MarketMaker(Boundary boundary, Ledger ledger, FeederSlices slices) {
         energy = new EnergyPricer(boundary, ledger, slices);
@@ -35,6 +38,7 @@ public final class MarketMaker {
         this.ledger = ledger;
         horizon = boundary.getHorizon();
         rows = boundary.getRows();
+        rentBalances = new RentBalances(horizon);
     }
 
     /** Sets the level that clears the queue, and returns whether it changed. */
@@ -51,12 +55,15 @@ public final class MarketMaker {
 
     /** Returns the rent of {@code row} as quoted, which is for the next Wh bought. */
     public int getQuotedRent(int row) {
-        return computeRent(
-                row,
-                findLevel(
-                        row,
-                        rows.get(row, Row.NET_WH)
-                                - (long) Horizon.toDirection(row).getIndex()));
+        return Horizon.toDirection(row) == Direction.IMPORT
+                ? computeRent(row, getRentLevel(row))
+                : computeReceivedRent(row, 0);
+    }
+
+    /** Returns the rent of {@code row} that one Wh in the opposite direction receives after {@code tradedWh} more. */
+    private int computeReceivedRent(int row, long tradedWh) {
+        int rent = computeRent(row, findLevel(row, rows.get(row, Row.NET_WH) - tradedWh - 1));
+        return rent == 0 || computeUnfundedRent(row, sumRents(row, -tradedWh - 1)) > 0 ? 0 : rent;
     }
 
     public int getRentLevel(int row) {
@@ -77,11 +84,24 @@ public final class MarketMaker {
      * its negated price for a sell. Lower is better on both sides.
      */
     public int computeCost(int row, long tradedWh) {
-        int oppositeRow = Horizon.toOppositeRow(row);
         long netWh = rows.get(row, Row.NET_WH) + tradedWh;
         return Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh)
                 + computeRent(row, findLevel(row, netWh))
-                - computeRent(oppositeRow, findLevel(oppositeRow, -netWh - 1));
+                - computeReceivedRent(Horizon.toOppositeRow(row), tradedWh);
+    }
+
+    /** Returns what {@link #trade} would return for {@code energyWh} in the row's direction. */
+    public long computeValue(int row, long energyWh) {
+        long oppositeRent = sumRents(Horizon.toOppositeRow(row), -energyWh);
+        return energy.computeAmount(row, energyWh)
+                + sumRents(row, energyWh)
+                + oppositeRent
+                + computeUnfundedRent(Horizon.toOppositeRow(row), oppositeRent);
+    }
+
+    /** Returns by how much {@code energyWh} in {@code row} would cost a device more than it costs the supply point. */
+    public long computeSpread(int row, long energyWh) {
+        return energy.computeSpread(row, energyWh);
     }
 
     /** Returns by how much the mean energy cost of {@code energyWh} in {@code row} exceeds that of its first Wh. */
@@ -140,9 +160,18 @@ public final class MarketMaker {
      * sum. A trade that is {@code crossed} with its opposite pays no rent to the feeder's own curve.
      */
     public long trade(int slot, int importWh, boolean crossed) {
-        int importRow = Horizon.toRow(slot, Direction.IMPORT);
-        long rent = chargeRent(importRow, importWh, crossed)
-                + chargeRent(Horizon.toOppositeRow(importRow), -importWh, crossed);
+        int payingRow = Horizon.toRow(slot, importWh < 0 ? Direction.IMPORT : Direction.EXPORT);
+        long receivedRent = chargeRent(payingRow, -Math.abs(importWh), crossed);
+        long rent = receivedRent + chargeRent(Horizon.toOppositeRow(payingRow), Math.abs(importWh), crossed);
+        if (!crossed && (rent != 0 || receivedRent != 0)) {
+            long unfundedRent = computeUnfundedRent(payingRow, receivedRent);
+            ledger.postRent(
+                    slot,
+                    boundary.getRentLevel(payingRow) > 0 ? boundary.getBindingDepth(payingRow) : boundary.getDepth(),
+                    unfundedRent);
+            rent += unfundedRent;
+            rentBalances.addRent(slot, rent);
+        }
         return rent + energy.trade(slot, importWh, crossed);
     }
 
@@ -153,6 +182,26 @@ public final class MarketMaker {
 
     public void collectHotObjects(List<Object> objects) {
         Collections.addAll(objects, this, energy);
+    }
+
+    /** Must follow the transfer of the ledger. */
+    public void transfer(Codec codec) {
+        rentBalances.transfer(codec, ledger);
+    }
+
+    /** Returns the rent of {@code row}, at the boundary's level and above it, for {@code energyWh} more in its direction. */
+    private long sumRents(int row, long energyWh) {
+        long netWh = rows.get(row, Row.NET_WH);
+        return energyWh * computeRent(row, boundary.getRentLevel(row))
+                + computeCumulativeOwnRent(row, netWh + energyWh)
+                - computeCumulativeOwnRent(row, netWh);
+    }
+
+    /** The operator funds the rent of a row that base load alone overloads, because no fill can reverse that relief. */
+    private long computeUnfundedRent(int row, long rent) {
+        return boundary.getCapacity().getWatts(row) < 0
+                ? 0
+                : rentBalances.computeUnfundedRent(Horizon.toSlot(row), rent);
     }
 
     private long chargeRent(int row, int energyWh, boolean crossed) {

@@ -124,6 +124,14 @@ public final class Ledger {
         return accounts;
     }
 
+    /** Returns the open slot's rent of all markets, without the release margin and the supply spread. */
+    public long sumNetworkRent(int slot) {
+        long[] accounts = copyAccounts(slot);
+        return Arrays.stream(accounts, RENT_BY_DEPTH, releaseMarginAccount).sum()
+                - accounts[releaseMarginAccount]
+                - accounts[supplySpreadAccount];
+    }
+
     /** Writes the totals of all slots so far to the summary, with the rent of all markets together. */
     public void report(Link link) {
         for (int account = 0; account < RENT_BY_DEPTH; account++) {

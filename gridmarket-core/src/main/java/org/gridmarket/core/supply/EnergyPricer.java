@@ -38,10 +38,26 @@ public final class EnergyPricer {
         if (energyWh == 0 || isFlat(row, energyWh)) {
             return 0;
         }
+        return (int) (computeAmount(row, energyWh) / energyWh)
+                - Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
+    }
+
+    /** Returns what a device would pay for {@code energyWh} in the row's direction. */
+    public long computeAmount(int row, long energyWh) {
         int slot = Horizon.toSlot(row);
-        int sign = Horizon.toDirection(row).getSign();
-        long amount = slices.getSlice(slot).computeDeviceAmount(slices.getNetWh(slot), sign * energyWh);
-        return (int) (amount / energyWh) - sign * boundary.getEnergyPrice(row);
+        long importWh = Horizon.toDirection(row).getSign() * energyWh;
+        return isFlat(row, energyWh)
+                ? importWh * boundary.getEnergyPrice(row)
+                : slices.getSlice(slot).computeDeviceAmount(slices.getNetWh(slot), importWh);
+    }
+
+    public long computeSpread(int row, long energyWh) {
+        if (isFlat(row, energyWh)) {
+            return 0;
+        }
+        int slot = Horizon.toSlot(row);
+        long importWh = Horizon.toDirection(row).getSign() * energyWh;
+        return computeAmount(row, energyWh) - slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh);
     }
 
     public long computeExcessWh(int row, long energyWh) {
@@ -73,7 +89,7 @@ public final class EnergyPricer {
         }
         SupplySlice slice = slices.getSlice(slot);
         long amount = slice.computeDeviceAmount(slices.getNetWh(slot), importWh);
-        long supplyAmount = slice.computeSupplyAmount(slices.getNetWh(slot), importWh);
+        long supplyAmount = slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh);
         ledger.postSupply(slot, supplyAmount);
         ledger.postSupplySpread(slot, amount - supplyAmount);
         addNetImport(slot, importWh);

@@ -23,10 +23,10 @@ import org.gridmarket.core.time.Horizon;
 public final class FeederSlices {
     /** Receives the effects of a balancing round on the feeder's book. */
     public interface Listener {
-        /** The supplier has been paid {@code amount} more than the slot's load now costs. */
+        /** The supplier has been paid {@code amount} more than the slot's load now costs. The amount may be negative. */
         void onSupplyCostReduced(int slot, long amount);
 
-        /** The depth that an order requested in {@code slot} has arrived. */
+        /** The depth that an order requested in {@code slot} has arrived, or the slot is no longer suspended. */
         void onDepthGranted(int slot);
 
         /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
@@ -53,8 +53,14 @@ public final class FeederSlices {
     /** The slots that have changed since their last request. Only they request again, so rounds end when trading does. */
     private final BitSet changedSlots = new BitSet();
 
-    /** The slots that this feeder requires in {@link BalancingRound#republishedSlots}. */
-    private final BitSet republishedSlots = new BitSet();
+    /** The slots that this feeder requires in {@link BalancingRound#suspendedSlots}, because its share has changed. */
+    private final BitSet rescaledSlots = new BitSet();
+
+    /** The slots whose slice is not valid after a new curve or share, until a round opens with the exact level. */
+    private final BitSet suspendedSlots = new BitSet();
+
+    /** By slot, {@link SupplierPayment#reportedWh}. */
+    private long[] reportedWh;
 
     /** The slots whose demand the open round is to meet. */
     private final BitSet awaitedSlots = new BitSet();
@@ -69,6 +75,7 @@ public final class FeederSlices {
         this.listener = listener;
         horizon = boundary.getHorizon();
         rows = boundary.getRows();
+        reportedWh = new long[horizon.getSlotCount()];
         link = boundary.getLink();
         curves = link.getCurves();
         signal = link.getSliceSignal();
@@ -82,7 +89,23 @@ public final class FeederSlices {
         long epochSlot = horizon.toEpochSlot(slot);
         long preparedWh =
                 signal.round().open() ? link.getSliceReport().preparedWh().get(epochSlot) : 0;
+        if (suspendedSlots.get(slot) && !signal.round().isPreparing(epochSlot)) {
+            // No price may be better than that of the last known level.
+            preparedWh = SupplySlice.of(curves, epochSlot, signal, 0).computeBalancingTransferWh(reportedWh[slot], 0);
+        }
         return SupplySlice.of(curves, epochSlot, signal, preparedWh);
+    }
+
+    SupplierPayment getPayment(int slot) {
+        return new SupplierPayment(curves, horizon.toEpochSlot(slot), signal, reportedWh[slot]);
+    }
+
+    /**
+     * Returns whether fills and releases in {@code slot} must wait for a round. A feeder that is cut off trades on, and so does one
+     * without a share, whose slice has no depth to sell.
+     */
+    public boolean isSuspended(int slot) {
+        return suspendedSlots.get(slot) && signal.share() > 0 && boundary.canReachRoot();
     }
 
     long getNetWh(int slot) {
@@ -98,7 +121,7 @@ public final class FeederSlices {
     /** Requests {@code energyWh} more at the present price in the row's direction, from the other feeders' slices. */
     public void requestDepth(int row, long energyWh) {
         int slot = Horizon.toSlot(row);
-        if (hasEdges(slot) && !boundary.isRoot()) {
+        if (hasEdges(slot) && !boundary.isRoot() && !suspendedSlots.get(slot)) {
             long[] values = new long[horizon.getSlotCount()];
             demandsWh.addTo(values, horizon.toEpochSlot(0));
             values[slot] =
@@ -123,18 +146,22 @@ public final class FeederSlices {
         if (!curvesChanged && !signalChanged && firstNewSlot == horizon.getSlotCount()) {
             return;
         }
+        BitSet grantedSlots = (BitSet) suspendedSlots.clone();
         BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
         for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
             if (!curves.hasSameSteps(oldCurves, firstEpochSlot + slot)) {
-                recordNewCurve(slot, oldCurves, oldSignal);
+                recordNewCurve(slot, oldCurves);
             }
         }
-        BitSet grantedSlots = new BitSet();
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
-            grantedSlots.set(slot, applyResult(slot, oldSignal));
+            correctPayment(slot, oldSignal);
+            if (applyResult(slot, oldSignal)) {
+                grantedSlots.set(slot);
+            }
+            suspendIfRequired(slot, oldSignal);
         }
         reportDue |= signal.share() != oldSignal.share();
-        if (signal.round().open() && !signal.round().equals(oldSignal.round())) {
+        if (signal.round().isOpenUnlike(oldSignal.round())) {
             prepare();
         }
         affectedSlots.set(curvesChanged ? 0 : firstNewSlot, horizon.getSlotCount());
@@ -143,26 +170,42 @@ public final class FeederSlices {
                 refreshSlot(slot, priceListener);
             }
         }
+        grantedSlots.andNot(suspendedSlots);
         for (int slot = grantedSlots.nextSetBit(0); slot >= 0; slot = grantedSlots.nextSetBit(slot + 1)) {
             listener.onDepthGranted(slot);
         }
     }
 
-    private void recordNewCurve(int slot, SupplyCurves oldCurves, SliceSignal oldSignal) {
+    private void recordNewCurve(int slot, SupplyCurves oldCurves) {
         changedSlots.set(slot);
         long epochSlot = horizon.toEpochSlot(slot);
-        boolean hasLoad = getNetWh(slot) != 0
-                || oldSignal.transferredWh().get(epochSlot) != 0
-                || link.getSliceReport().preparedWh().get(epochSlot) != 0;
-        // Siblings may have replied to the open round before the curve changed, and so without marking the slot.
-        boolean mayReceiveLoad = oldCurves.countTranches(epochSlot) > 0
-                && signal.round().isPreparing(epochSlot)
-                && signal.round().getLevelWh(epochSlot) != 0;
-        if (!boundary.isRoot() && hasEdges(slot) && (hasLoad || mayReceiveLoad)) {
-            republishedSlots.set(slot);
-            requestedSlots.set(slot);
-            reportDue = true;
+        if (!hasEdges(slot)) {
+            suspendedSlots.clear(slot);
+            rescaledSlots.clear(slot);
+        } else if (signal.round().isRepublished(epochSlot)
+                && !curves.hasSimilarSteps(
+                        oldCurves, epochSlot, signal.round().importsWh().get(epochSlot))) {
+            // This feeder may have been cut off while the root suspended the slot.
+            suspendSlot(slot);
         }
+    }
+
+    private void suspendIfRequired(int slot, SliceSignal oldSignal) {
+        // Round 0 carries the first shares of a tree, which has no load yet.
+        if (signal.share() != oldSignal.share() && signal.round().id() != 0) {
+            rescaledSlots.set(slot);
+        }
+        if (rescaledSlots.get(slot)
+                || suspendedSlots.get(slot)
+                || signal.round().isSuspended(horizon.toEpochSlot(slot))) {
+            suspendSlot(slot);
+        }
+    }
+
+    private void suspendSlot(int slot) {
+        suspendedSlots.set(slot);
+        requestedSlots.set(slot);
+        reportDue = true;
     }
 
     private BitSet findAffectedSlots(SliceSignal oldSignal) {
@@ -180,9 +223,28 @@ public final class FeederSlices {
         return signal.share() != oldSignal.share()
                 || oldSignal.round().isPreparing(epochSlot)
                 || signal.round().isPreparing(epochSlot)
+                || signal.round().isSuspended(epochSlot)
+                || signal.round().importsWh().get(epochSlot)
+                        != oldSignal.round().importsWh().get(epochSlot)
                 || signal.round().getLevelWh(epochSlot) != oldSignal.round().getLevelWh(epochSlot)
                 || signal.transferredWh().get(epochSlot)
                         != oldSignal.transferredWh().get(epochSlot);
+    }
+
+    /** Posts the difference that the new signal makes to the supplier's payment. */
+    private void correctPayment(int slot, SliceSignal oldSignal) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        BalancingRound round = signal.round();
+        BalancingRound oldRound = oldSignal.round();
+        SupplierPayment oldPayment = new SupplierPayment(curves, epochSlot, oldSignal, reportedWh[slot]);
+        if ((round.isPreparing(epochSlot) && round.isOpenUnlike(oldRound))
+                || (oldRound.isPreparing(epochSlot) && oldRound.isOpenUnlike(round))) {
+            reportedWh[slot] = link.getSliceReport().importsWh().get(epochSlot);
+        }
+        long reduction = oldPayment.computeReduction(getPayment(slot), getNetWh(slot));
+        if (reduction != 0 && !oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
+            listener.onSupplyCostReduced(slot, reduction);
+        }
     }
 
     /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */
@@ -191,27 +253,16 @@ public final class FeederSlices {
         SupplySlice before = SupplySlice.of(curves, epochSlot, oldSignal, 0);
         SupplySlice after = SupplySlice.of(curves, epochSlot, signal, 0);
         long transferWh = after.transferredWh() - before.transferredWh();
-        long loadWh = getNetWh(slot) - after.transferredWh();
-        long gain = before.computeTransferGain(getNetWh(slot), transferWh);
-        if (after.share() != before.share()) {
-            gain += curves.computeCost(epochSlot, before.share(), 0, loadWh)
-                    - curves.computeCost(epochSlot, after.share(), 0, loadWh);
-        }
-        boolean republished = republishedSlots.get(slot) || signal.round().isRepublished(epochSlot);
-        if (gain != 0 && !republished) {
-            listener.onSupplyCostReduced(slot, gain);
-        }
         if (transferWh != 0 || after.share() != before.share() || after.levelWh() != before.levelWh()) {
             changedSlots.set(slot);
         }
-        if (!oldSignal.round().isPreparing(epochSlot) || signal.round().equals(oldSignal.round())) {
+        if (!oldSignal.round().isPreparing(epochSlot) || !oldSignal.round().isOpenUnlike(signal.round())) {
             return false;
         }
         boolean granted = awaitedSlots.get(slot) && (transferWh != 0 || listener.isFillWaiting(slot));
         // Another round would take granted depth back before an order can use it.
         changedSlots.set(slot, !granted && changedSlots.get(slot));
-        // Only a further round can confirm that a transfer has balanced a republished slot.
-        if (!granted && (awaitedSlots.get(slot) || (republished && transferWh != 0))) {
+        if (!granted && awaitedSlots.get(slot)) {
             requestedSlots.set(slot);
             reportDue = true;
         }
@@ -231,9 +282,11 @@ public final class FeederSlices {
                 if (hasEdges(slot)) {
                     SupplySlice slice = SupplySlice.of(curves, firstEpochSlot + slot, signal, 0);
                     preparedWh[slot] = slice.computeBalancingTransferWh(getNetWh(slot), remainingDemandsWh[slot]);
-                    if (round.isRepublished(firstEpochSlot + slot)) {
-                        republishedSlots.set(slot, !slice.isInLevelTranche(getNetWh(slot)));
-                    }
+                }
+                if (round.isSuspended(firstEpochSlot + slot)) {
+                    rescaledSlots.clear(slot);
+                } else if (!rescaledSlots.get(slot)) {
+                    suspendedSlots.clear(slot);
                 }
                 awaitedSlots.set(slot, remainingDemandsWh[slot] != 0);
                 remainingDemandsWh[slot] = 0;
@@ -254,8 +307,10 @@ public final class FeederSlices {
         long startWh = slice.getEdgeWh(exportTranche, false);
         boolean flat = importTranche == exportTranche;
         if (!boundary.isRoot()) {
-            long highestWh = slice.computeRequestThresholdWh(true);
-            long lowestWh = slice.computeRequestThresholdWh(false);
+            SupplierPayment payment = getPayment(slot);
+            flat &= importTranche == payment.findTranche();
+            long highestWh = Math.min(slice.computeRequestThresholdWh(true), payment.getEdgeWh(true));
+            long lowestWh = Math.max(slice.computeRequestThresholdWh(false), payment.getEdgeWh(false));
             endWh = Math.min(endWh, highestWh + 1);
             startWh = Math.max(startWh, lowestWh - 1);
             if (netWh < lowestWh || netWh > highestWh) {
@@ -312,6 +367,8 @@ public final class FeederSlices {
     private void sendReport(long preparedRoundId, SlotValues preparedWh) {
         reportDue = false;
         long firstEpochSlot = horizon.toEpochSlot(0);
+        SlotValues importsWh =
+                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getNetWh(slot) : 0);
         link.setSliceReport(new SliceReport(
                 Math.max(1, boundary.getRatingWatts()),
                 signal.share(),
@@ -319,10 +376,13 @@ public final class FeederSlices {
                 1,
                 preparedRoundId,
                 preparedWh,
-                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getNetWh(slot) : 0),
+                importsWh,
                 demandsWh,
                 collectFlags(requestedSlots),
-                collectFlags(republishedSlots)));
+                SlotValues.ZEROS,
+                importsWh,
+                collectFlags(rescaledSlots),
+                signal.share()));
     }
 
     private SlotValues collectFlags(BitSet slots) {
@@ -337,10 +397,12 @@ public final class FeederSlices {
 
     public void closeSlot() {
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
+        Bits.shiftDown(suspendedSlots, 1);
+        reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
     }
 
     private List<BitSet> listSlotSets() {
-        return List.of(requestedSlots, changedSlots, republishedSlots, awaitedSlots, heldSlots);
+        return List.of(requestedSlots, changedSlots, rescaledSlots, awaitedSlots, heldSlots);
     }
 
     /** Must follow the transfer of the boundary. */
@@ -352,6 +414,12 @@ public final class FeederSlices {
             demandsWh = demandsWh.transfer(codec);
             listSlotSets().forEach(codec::transferBits);
             reportDue = codec.transfer(reportDue);
+        }
+        if (codec.getVersion() > 2) {
+            codec.transferBits(suspendedSlots);
+            reportedWh = codec.transfer(reportedWh);
+        } else {
+            Arrays.setAll(reportedWh, this::getNetWh);
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.BalancingRound;
@@ -31,7 +32,14 @@ public final class SliceBalancer {
     /** The link's signal as last passed on to the children. */
     private SliceSignal signal;
 
+    /** The link's curves as last applied. */
+    private SupplyCurves curves;
+
     private final BitSet reachableChildren = new BitSet();
+
+    /** Whether the state comes from a format version without {@link BalancingRound#importsWh}, and no round has measured them. */
+    private boolean importsUnknown;
+
     private boolean reportDue = true;
 
     public SliceBalancer(Boundary boundary) {
@@ -39,6 +47,7 @@ public final class SliceBalancer {
         horizon = boundary.getHorizon();
         link = boundary.getLink();
         budget = new RoundBudget(horizon.getClock());
+        curves = link.getCurves();
         signal = link.getSliceSignal();
     }
 
@@ -54,6 +63,13 @@ public final class SliceBalancer {
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
     public void applySignal(Boundary.PriceListener priceListener) {
+        SupplyCurves oldCurves = curves;
+        curves = link.getCurves();
+        if (boundary.isRoot() && (importsUnknown || !curves.isEqualTo(oldCurves))) {
+            suspendSlots(epochSlot ->
+                    curves.countTranches(epochSlot) > 1 && (importsUnknown || needsNewLevel(oldCurves, epochSlot)));
+        }
+        importsUnknown = false;
         SliceSignal oldSignal = signal;
         signal = link.getSliceSignal();
         if (!signal.equals(oldSignal)) {
@@ -63,7 +79,6 @@ public final class SliceBalancer {
         if (signal.share() != oldSignal.share()) {
             ShareDivider.divide(signal.share(), children);
         }
-        SupplyCurves curves = link.getCurves();
         long firstEpochSlot = horizon.toEpochSlot(0);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = firstEpochSlot + slot;
@@ -75,10 +90,33 @@ public final class SliceBalancer {
         }
     }
 
+    private boolean needsNewLevel(SupplyCurves oldCurves, long epochSlot) {
+        BalancingRound round = link.getSliceSignal().round();
+        // The children have not resumed trading yet, so the level that was just measured is exact for any curve.
+        boolean resuming = signal.round().isSuspended(epochSlot)
+                && signal.round().isRepublished(epochSlot)
+                && !round.isSuspended(epochSlot);
+        return oldCurves.countTranches(epochSlot) > 0
+                && !resuming
+                && !curves.hasSimilarSteps(
+                        oldCurves, epochSlot, round.importsWh().get(epochSlot));
+    }
+
+    private void suspendSlots(LongPredicate hasNewCurve) {
+        SliceSignal current = link.getSliceSignal();
+        BalancingRound round = current.round();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            if (hasNewCurve.test(horizon.toEpochSlot(slot))) {
+                round = round.withNewCurve(horizon.toEpochSlot(slot));
+            }
+        }
+        link.setSliceSignal(current.withRound(round, false));
+    }
+
     /** Passes the round on, and commits {@code oldRound} if it has ended. */
     private void signalChildren(BalancingRound oldRound) {
         long firstEpochSlot = horizon.toEpochSlot(0);
-        boolean committing = oldRound.open() && !oldRound.equals(signal.round());
+        boolean committing = oldRound.isOpenUnlike(signal.round());
         long[][] transferredWh = new long[children.length][horizon.getSlotCount()];
         long[] totalsWh = new long[horizon.getSlotCount()];
         SlotValues[] preparedWh = new SlotValues[children.length];
@@ -194,18 +232,36 @@ public final class SliceBalancer {
                 sumImports(),
                 sumReachable(SliceReport::demandsWh),
                 sumReachable(SliceReport::requestCounts),
-                sumRepublishedCounts());
+                sumRepublishedCounts(),
+                sumKnownImports(),
+                sumSuspendedCounts(),
+                signal.share());
     }
 
-    /** A child that is cut off cannot confirm that its loads are balanced, so it counts in every republished slot. */
+    /** A child that is cut off cannot report its import, so it counts in every republished slot. */
     private SlotValues sumRepublishedCounts() {
+        return reachableChildren.cardinality() < children.length
+                ? signal.round().republishedSlots()
+                : sumReachable(SliceReport::republishedCounts);
+    }
+
+    /** A level is scaled by the shares in the reports, so a suspension lasts until they are those that were sent. */
+    private SlotValues sumSuspendedCounts() {
+        boolean dividing = reachableChildren.stream()
+                .anyMatch(index -> children[index].getSliceReport().receivedShare()
+                        != children[index].getSliceSignal().share());
+        return dividing && !signal.round().suspendedSlots().equals(SlotValues.ZEROS)
+                ? signal.round().suspendedSlots()
+                : sumReachable(SliceReport::suspendedCounts);
+    }
+
+    private SlotValues sumKnownImports() {
         long firstEpochSlot = horizon.toEpochSlot(0);
-        long[] counts = new long[horizon.getSlotCount()];
-        sumReachable(SliceReport::republishedCounts).addTo(counts, firstEpochSlot);
-        if (reachableChildren.cardinality() < children.length) {
-            signal.round().republishedSlots().addTo(counts, firstEpochSlot);
+        long[] sums = new long[horizon.getSlotCount()];
+        for (Link child : children) {
+            child.getSliceReport().knownImportsWh().addTo(sums, firstEpochSlot);
         }
-        return SlotValues.copyOf(firstEpochSlot, counts);
+        return SlotValues.copyOf(firstEpochSlot, sums);
     }
 
     /** A child that is cut off leaves the load that it has transferred with its siblings. */
@@ -233,50 +289,71 @@ public final class SliceBalancer {
     private BalancingRound planNextRound(boolean feedersChanged) {
         SliceReport report = link.getSliceReport();
         long firstEpochSlot = horizon.toEpochSlot(0);
-        long[] includedSlots = new long[horizon.getSlotCount()];
-        long[] levelsWh = new long[horizon.getSlotCount()];
-        signal.round().levelsWh().addTo(levelsWh, firstEpochSlot);
-        boolean requested = false;
-        boolean exempt = feedersChanged;
-        for (int slot = 0; slot < levelsWh.length && report.reachableShare() > 0; slot++) {
-            long epochSlot = firstEpochSlot + slot;
-            if (link.getCurves().countTranches(epochSlot) > 1
-                    && (feedersChanged
-                            || report.requestCounts().get(epochSlot) > 0
-                            || hasMissedTranche(report, epochSlot))) {
-                requested = true;
-                exempt |= hasMissedTranche(report, epochSlot);
-                includedSlots[slot] = 1;
-                levelsWh[slot] = computeLevelWh(report, epochSlot);
-            }
-        }
+        BalancingRound round = signal.round();
+        SlotValues suspendedSlots = collectFlags(epochSlot -> staysSuspended(report, epochSlot));
+        SlotValues urgentSlots = collectFlags(epochSlot -> canBalance(report, epochSlot)
+                && (feedersChanged
+                        || round.isSuspended(epochSlot)
+                        || suspendedSlots.get(epochSlot) != 0
+                        || hasMissedTranche(report, epochSlot)));
+        SlotValues requestedSlots = collectFlags(epochSlot -> urgentSlots.get(epochSlot) != 0
+                || (canBalance(report, epochSlot) && report.requestCounts().get(epochSlot) > 0));
+        boolean requested = !requestedSlots.equals(SlotValues.ZEROS);
         // Only requests stay in the reports, so only they can wait for the budget.
-        reportDue = requested && !exempt && !budget.allowsRound();
-        if (!requested || reportDue) {
-            return signal.round().close(findRepublishedSlots(report));
+        reportDue = requested && urgentSlots.equals(SlotValues.ZEROS) && !budget.allowsRound();
+        boolean open = requested && !reportDue;
+        SlotValues includedSlots = open ? requestedSlots : SlotValues.ZEROS;
+
+        long[] levelsWh = new long[horizon.getSlotCount()];
+        long[] importsWh = new long[horizon.getSlotCount()];
+        for (int slot = 0; slot < levelsWh.length; slot++) {
+            long epochSlot = firstEpochSlot + slot;
+            boolean included = includedSlots.get(epochSlot) != 0;
+            levelsWh[slot] = included ? computeLevelWh(report, epochSlot) : round.getLevelWh(epochSlot);
+            importsWh[slot] = (included || round.isPreparing(epochSlot) ? report.knownImportsWh() : round.importsWh())
+                    .get(epochSlot);
         }
-        budget.consumeRound(report.reachableCount());
+        if (open) {
+            budget.consumeRound(report.reachableCount());
+        }
         // The clock keeps a root that has lost entries from using an id again.
         return new BalancingRound(
-                Math.max(signal.round().id() + 1, horizon.getClock().getRealMillis()),
-                true,
-                SlotValues.copyOf(firstEpochSlot, includedSlots),
+                open || feedersChanged
+                        ? Math.max(round.id() + 1, horizon.getClock().getRealMillis())
+                        : round.id(),
+                open,
+                includedSlots,
                 SlotValues.copyOf(firstEpochSlot, levelsWh),
-                findRepublishedSlots(report));
+                collectFlags(epochSlot -> staysRepublished(report, epochSlot)),
+                SlotValues.copyOf(firstEpochSlot, importsWh),
+                suspendedSlots);
     }
 
-    /** Any report can mark a slot as republished. Only the replies to a round for that slot can clear the mark. */
-    private SlotValues findRepublishedSlots(SliceReport report) {
-        BalancingRound round = signal.round();
+    private SlotValues collectFlags(LongPredicate isSet) {
         long[] flags = new long[horizon.getSlotCount()];
-        for (int slot = 0; slot < flags.length; slot++) {
-            long epochSlot = horizon.toEpochSlot(slot);
-            if (report.republishedCounts().get(epochSlot) > 0
-                    || (round.isRepublished(epochSlot) && !round.isPreparing(epochSlot))) {
-                flags[slot] = 1;
-            }
-        }
+        Arrays.setAll(flags, slot -> isSet.test(horizon.toEpochSlot(slot)) ? 1 : 0);
         return SlotValues.copyOf(horizon.toEpochSlot(0), flags);
+    }
+
+    private boolean canBalance(SliceReport report, long epochSlot) {
+        return report.reachableShare() > 0 && curves.countTranches(epochSlot) > 1;
+    }
+
+    /** Any report can suspend a slot. Only the replies to a round that began during the suspension can end it. */
+    private boolean staysSuspended(SliceReport report, long epochSlot) {
+        BalancingRound round = signal.round();
+        boolean measured =
+                round.isPreparing(epochSlot) && round.suspendedSlots().get(epochSlot) == BalancingRound.MEASURING;
+        return curves.countTranches(epochSlot) > 1
+                && (report.suspendedCounts().get(epochSlot) > 0 || (round.isSuspended(epochSlot) && !measured));
+    }
+
+    /** Only the replies of all feeders to a round for the slot can clear its mark. */
+    private boolean staysRepublished(SliceReport report, long epochSlot) {
+        return signal.round().isRepublished(epochSlot)
+                && (staysSuspended(report, epochSlot)
+                        || !signal.round().isPreparing(epochSlot)
+                        || report.republishedCounts().get(epochSlot) > 0);
     }
 
     /** Only the replies to a round have every feeder's current load, which may lie outside the tranche of the level. */
@@ -290,7 +367,6 @@ public final class SliceBalancer {
 
     /** Returns the load of the reachable feeders, scaled to the whole tree, plus the demand that fits in its tranche. */
     private int computeLevelWh(SliceReport report, long epochSlot) {
-        SupplyCurves curves = link.getCurves();
         long loadWh = scaleToWholeTree(report.importsWh().get(epochSlot), report);
         // Rounding can leave each feeder 2 Wh short of its exact part of a tranche.
         int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, loadWh + 2L * report.reachableCount());
@@ -306,11 +382,13 @@ public final class SliceBalancer {
 
     /** Must follow the transfer of the boundary and the children. */
     public void transfer(Codec codec) {
+        curves = link.getCurves();
         signal = link.getSliceSignal();
         if (codec.getVersion() > 1) {
             codec.transferBits(reachableChildren);
             budget.transfer(codec);
             reportDue = codec.transfer(reportDue);
         }
+        importsUnknown = codec.getVersion() <= 2 || codec.transfer(importsUnknown);
     }
 }

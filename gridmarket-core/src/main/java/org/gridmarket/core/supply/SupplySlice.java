@@ -46,19 +46,10 @@ record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transfer
                 : curves.getLowerEdgeWh(epochSlot, share, tranche);
     }
 
-    /** Returns what a device pays for {@code importWh}. It is never below the supplier's amount. */
+    /** Returns what a device pays for {@code importWh}. */
     long computeDeviceAmount(long netWh, long importWh) {
         long loadWh = netWh - getWorstTransferredWh(importWh > 0);
         return curves.computeCost(epochSlot, share, loadWh, loadWh + importWh);
-    }
-
-    long computeSupplyAmount(long netWh, long importWh) {
-        return curves.computeCost(epochSlot, share, netWh - transferredWh, netWh - transferredWh + importWh);
-    }
-
-    /** Returns by how much the supply cost falls when {@code energyWh} of load moves to slices at the level's price. */
-    long computeTransferGain(long netWh, long energyWh) {
-        return -computeSupplyAmount(netWh, -energyWh) - energyWh * curves.getPrice(findLevelTranche());
     }
 
     int findLevelTranche() {
@@ -76,12 +67,6 @@ record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transfer
                 Math.abs(getLoadEdgeWh(tranche, importing) - targetWh) / 2,
                 Math.abs(getLoadEdgeWh(tranche, !importing) - targetWh) + MIN_SHARED_DEPTH_WH);
         return transferredWh + targetWh + (importing ? distanceWh : -distanceWh);
-    }
-
-    boolean isInLevelTranche(long netWh) {
-        int tranche = findLevelTranche();
-        long loadWh = netWh - transferredWh;
-        return loadWh >= getLoadEdgeWh(tranche, false) && loadWh <= getLoadEdgeWh(tranche, true);
     }
 
     boolean isBalanced(long netWh) {

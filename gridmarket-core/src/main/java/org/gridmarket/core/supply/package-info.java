@@ -15,5 +15,10 @@
  *       trades at the worse of its prices with and without that transfer, so every result is safe.
  *   <li>Each parent commits equal amounts in both directions, among the children that have prepared.
  * </ol>
+ *
+ * <p>A new curve or share can put the loads into different tranches without any trade. The slot is then <i>suspended</i>: fills
+ * and releases wait while one round measures the exact level, and resume when the next round opens with it.
+ *
+ * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread.
  */
 package org.gridmarket.core.supply;

@@ -74,7 +74,10 @@ final class ReferenceFeeder {
         Map<Fill, Long> keptWatts = new HashMap<>();
         List<Fill> fillsByDescendingCost = listFills(deviceId);
         fillsByDescendingCost.forEach(fill -> keptWatts.put(
-                fill, order.energyWh() > 0 && isInWindow(fill, order) ? Math.min(fill.watts, order.watts()) : 0));
+                fill,
+                order.energyWh() > 0 && isInWindow(fill, order) && isInLimitPrice(fill, order)
+                        ? Math.min(fill.watts, order.watts())
+                        : 0));
         fillsByDescendingCost.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
         Collections.reverse(fillsByDescendingCost);
         for (Fill fill : fillsByDescendingCost) {
@@ -188,6 +191,12 @@ final class ReferenceFeeder {
 
     private boolean givesRelief(Fill fill) {
         return fill.startSecond == Math.max(nowSecond, fill.slot.startSecond) && fill.endSecond == fill.slot.endSecond;
+    }
+
+    private static boolean isInLimitPrice(Fill fill, TestOrder order) {
+        return order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
+                || fill.amount
+                        <= fill.getEnergyWh() * (order.side() == Side.BUY ? order.limitPrice() : -order.limitPrice());
     }
 
     private static boolean isInWindow(Fill fill, TestOrder order) {

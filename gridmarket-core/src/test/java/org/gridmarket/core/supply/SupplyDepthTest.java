@@ -224,7 +224,8 @@ class SupplyDepthTest {
         grid.runPriceRounds();
 
         long amount = 2000L * LOW_PRICE + 1000L * HIGH_PRICE;
-        assertThat(sumSettlement(grid)).isEqualTo(new Money(amount, 0, amount, 0));
+        long cost = 3000L * LOW_PRICE;
+        assertThat(sumSettlement(grid)).isEqualTo(new Money(amount, 0, cost, amount - cost, 0, amount - cost));
     }
 
     @Test

@@ -1,0 +1,61 @@
+package org.gridmarket.core.supply;
+
+import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
+
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.SliceSignal;
+import org.gridmarket.core.allowance.SupplyCurves;
+
+/**
+ * A feeder's part of the merit-order cost of one slot, as a function of its net import. The slot must have supply.
+ *
+ * <p>A trade is worth what it adds to the root's whole curve, from the import that the root last announced. The parts of all
+ * feeders sum to the merit-order cost whenever that import is in the right tranche, or only one feeder has traded since.
+ *
+ * @param reportedWh the feeder's net import that the root's announcement includes
+ */
+record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, long reportedWh) {
+    /** Returns the tranche of the import that the root has announced. */
+    int findTranche() {
+        return curves.findTranche(epochSlot, WHOLE_SHARE, toTreeImportWh(reportedWh));
+    }
+
+    /** Returns the feeder's net import at which further imports or exports take the tree out of {@link #findTranche}. */
+    long getEdgeWh(boolean importing) {
+        long edgeWh = importing
+                ? curves.getUpperEdgeWh(epochSlot, WHOLE_SHARE, findTranche())
+                : curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, findTranche());
+        return edgeWh - toTreeImportWh(0);
+    }
+
+    /** Returns what the supplier gets for {@code importWh} more at {@code netWh}. */
+    long computeAmount(long netWh, long importWh) {
+        return curves.computeCost(epochSlot, WHOLE_SHARE, toTreeImportWh(netWh), toTreeImportWh(netWh + importWh));
+    }
+
+    /** Returns by how much the payment falls when {@code next} replaces this. Transfers cancel out over the tree. */
+    long computeReduction(SupplierPayment next, long netWh) {
+        long transferWh = next.getTransferredWh() - getTransferredWh();
+        return computeTotal(netWh) - next.computeTotal(netWh) - transferWh * curves.getPrice(findTranche());
+    }
+
+    private long computeTotal(long netWh) {
+        int tranche = findTranche();
+        long loadWh = reportedWh - getTransferredWh();
+        long loadInTrancheWh = IntegerMath.clamp(
+                loadWh,
+                curves.getLowerEdgeWh(epochSlot, signal.share(), tranche),
+                curves.getUpperEdgeWh(epochSlot, signal.share(), tranche));
+        return curves.computeCost(epochSlot, signal.share(), 0, loadInTrancheWh)
+                + (loadWh - loadInTrancheWh) * curves.getPrice(tranche)
+                + computeAmount(reportedWh, netWh - reportedWh);
+    }
+
+    private long getTransferredWh() {
+        return signal.transferredWh().get(epochSlot);
+    }
+
+    private long toTreeImportWh(long netWh) {
+        return signal.round().importsWh().get(epochSlot) + netWh - reportedWh;
+    }
+}

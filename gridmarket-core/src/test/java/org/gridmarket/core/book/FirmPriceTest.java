@@ -1,0 +1,116 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What amendments, named quotes and opposite trades do to the energy and the price that a home holds. */
+class FirmPriceTest {
+    private final TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+
+    @ParameterizedTest
+    @ValueSource(ints = {3501, 4100, 4189, 4300})
+    void lowerEnergyKeepsTheRestAtItsPrice(int energyWh) {
+        grid.enrolDevice(new Device("ev", "home", "feeder", DeviceKind.EV, 7000, 0));
+        grid.place("ev", buy(7000).withSlots(1, 2));
+        grid.setPrice("feeder", 2, 30 * ENERGY_PRICE);
+        grid.runPriceRounds();
+
+        RecordedEvent decision = grid.amend("ev", buy(energyWh).withSlots(1, 2));
+
+        assertThat(decision.filledWh()).isEqualTo(energyWh);
+        assertThat(decision.sumAmounts()).isEqualTo((energyWh - 7000L) * ENERGY_PRICE);
+        assertThat(grid.cancel("ev").sumAmounts()).isEqualTo((long) -energyWh * ENERGY_PRICE);
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, 30000", "SELL, 1000"})
+    void tighterLimitPriceReleasesTheFillsBeyondIt(Side side, int worsePrice) {
+        grid.setPrice("feeder", 2, worsePrice);
+        grid.runPriceRounds();
+        TestOrder order = TestOrder.of(side, 10_000).withSlots(1, 2);
+        grid.place("a", order);
+
+        assertThat(grid.amend("a", order.withLimitPrice(ENERGY_PRICE)).filledWh())
+                .isEqualTo(5000);
+        assertThat(grid.getFlowWatts("feeder", 2)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000, REFUSED", "19998, FILLED", "11000, FILLED"})
+    void fixedPowerOrderThatNamesAQuoteFillsWholeOrIsRefused(long energyWh, OrderStatus expectedStatus) {
+        OrderTerms terms = new OrderTerms(
+                Side.BUY,
+                energyWh,
+                toSlotMillis(1),
+                toSlotMillis(8),
+                11_000,
+                ServiceLevel.GOLD,
+                OrderTerms.NO_LIMIT_PRICE,
+                11_000);
+        grid.execute(new Command(
+                "a", 1, Action.PLACE, ORDER_ID, terms, grid.getQuote("feeder").version()));
+
+        assertThat(grid.getLastEvent("a").status()).isEqualTo(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void saleIsPricedNoBetterThanAnEndedBuyInItsSlot(boolean cancels) {
+        grid.place("a", buy(1000).withWindow(toSlotMillis(1), cancels ? toSlotMillis(2) : toSlotMillis(1) + 360_000));
+        grid.setPrice("feeder", 1, 5 * ENERGY_PRICE);
+        grid.advanceTo(toSlotMillis(1) + 500_000);
+        if (cancels) {
+            grid.cancel("a");
+        }
+        grid.getShard("feeder").restart();
+        grid.runPriceRounds();
+
+        assertThat(grid.submit("a", Action.PLACE, "sale", sell(200), Command.NO_QUOTE)
+                        .sumAmounts())
+                .isEqualTo(-200L * ENERGY_PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, SELL, b", "BUY, SELL, c", "SELL, BUY, b", "SELL, BUY, c"})
+    void twoHomesGainNoCurveRentWithoutNetFlow(Side firstSide, Side secondSide, String secondDeviceId) {
+        TestGrid tree = GridBuilder.describeTree(400_000, 10_000, 100_000)
+                .set(Parameter.MAX_CURVE_RENT, 20_000)
+                .build();
+        tree.place("a", TestOrder.of(firstSide, 4750));
+        tree.runTicks(200);
+        tree.place(secondDeviceId, TestOrder.of(secondSide, 4750));
+        tree.runTicks(200);
+
+        assertThat(tree.getEvents().stream()
+                        .mapToLong(RecordedEvent::sumEnergyWh)
+                        .sum())
+                .isZero();
+        assertThat(tree.getEvents().stream()
+                        .mapToLong(RecordedEvent::sumAmounts)
+                        .sum())
+                .isNotNegative();
+        tree.finishAudit();
+    }
+}

@@ -1,0 +1,195 @@
+package org.gridmarket.core.supply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trades whose value on a feeder's slice differs from their value at the supply point. The two feeders have equal shares. */
+class SliceValueTest {
+    private static final int LOW_PRICE = 5000;
+    private static final int HIGH_PRICE = 100_000;
+
+    private TestGrid grid;
+
+    private void buildTree(int shardCount) {
+        grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
+                .assignShards(shardCount)
+                .build();
+    }
+
+    private void publishSupply(long lowPriceWatts) {
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(0),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, lowPriceWatts),
+                new Tranche(HIGH_PRICE, 400_000));
+    }
+
+    private void buildSuppliedTree(int shardCount, long lowPriceWatts) {
+        buildTree(shardCount);
+        publishSupply(lowPriceWatts);
+        grid.runPriceRounds();
+    }
+
+    private Money sumSettlement() {
+        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void republishedTrancheThatTheLoadHasUsedIsNotSold(int shardCount) {
+        buildTree(shardCount);
+        grid.place("a", buy(5000));
+        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        publishSupply(8000);
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void lowerBaseLoadFreesNoTrancheThatTheLoadStillUses(int shardCount) {
+        buildSuppliedTree(shardCount, 8000);
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 100_000))));
+        grid.runPriceRounds();
+        grid.place("a", buy(5000));
+        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 0))));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void newFeederSellsNoTrancheThatIsSoldOut(int shardCount) {
+        buildSuppliedTree(shardCount, 8000);
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        NetworkNode node = new NetworkNode("new", "substation", NodeKind.FEEDER, 100_000, 100_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
+        grid.enrolDevice(TestGrid.createDevice("e", "new"));
+        grid.apply(new Operation.AddChild("substation", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+        grid.place("e", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("e")).isZero();
+        assertThat(grid.place("b", buy(1000)).sumAmounts()).isEqualTo(1000L * HIGH_PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "4, 1"})
+    void releaseIsRefundedInTheTrancheOfTheSupplyPoint(int shardCount, int slot) {
+        buildSuppliedTree(shardCount, 8000);
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(slot), 9000))));
+        grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0));
+        grid.runPriceRounds();
+        grid.place("ev", buy(3500).withSlots(slot, slot));
+        grid.runPriceRounds();
+
+        long version = grid.getQuote("left").version();
+        assertThat(grid.submit("ev", Action.AMEND, ORDER_ID, buy(700).withSlots(slot, slot), version)
+                        .status())
+                .isEqualTo(OrderStatus.REFUSED);
+        grid.cancel("ev");
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("ev")).isZero();
+        assertThat(sumSettlement()).isEqualTo(Money.ZERO);
+        grid.finishAudit();
+    }
+
+    @Test
+    void supplierGetsTheMeritOrderCostOfAFillInTheLastTick() {
+        buildSuppliedTree(4, 2000);
+        grid.advanceTo(toSlotMillis(1) - 36_000);
+        assertThat(grid.place("a", buy(800).withPower(80_000).withSlots(0, 0)).filledWh())
+                .isEqualTo(800);
+        grid.advanceTo(toSlotMillis(1));
+
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(800L * LOW_PRICE);
+    }
+
+    @Test
+    void orderWaitsForDepthRatherThanPayALargeSpread() {
+        buildSuppliedTree(4, 8000);
+        grid.place("a", buy(3500));
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure
+    void republishedTrancheThatACutOffFeederHasUsedIsNotSold() {
+        buildTree(4);
+        grid.place("a", buy(5000));
+        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.getNetwork().isolateMarket("left");
+        publishSupply(8000);
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure
+    void supplierGetsTheMeritOrderCostIfTwoFeedersCrossAnEdgeInTheLastTick() {
+        buildSuppliedTree(4, 2000);
+        grid.advanceTo(toSlotMillis(1) - 36_000);
+        grid.place("a", buy(800).withPower(80_000).withSlots(0, 0));
+        grid.place("c", buy(800).withPower(80_000).withSlots(0, 0));
+        grid.advanceTo(toSlotMillis(1));
+
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure
+    void fillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
+        buildSuppliedTree(1, 8000);
+        grid.place("a", buy(3500).withSlots(0, 0));
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure
+    void releaseOnACutOffFeederIsRefundedInTheTrancheOfTheSupplyPoint() {
+        buildSuppliedTree(4, 8000);
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 9000))));
+        grid.runPriceRounds();
+        grid.place("a", buy(3500));
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("left");
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().charged()).isZero();
+    }
+}
