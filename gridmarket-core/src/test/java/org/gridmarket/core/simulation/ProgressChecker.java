@@ -18,6 +18,7 @@ import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
@@ -321,7 +322,18 @@ final class ProgressChecker {
         int energyPrice = terms.side() == Side.BUY ? price.energyPrice() : computeExportPrice(slot);
         return terms.side().getDirection().getSign() * (terms.limitPrice() - energyPrice) >= 0
                 && grid.getQueries(device.feederId()).listHomeDevices(device.feederId(), device.homeId()).stream()
-                        .allMatch(other -> sumBookedWatts(other.orders(), oppositeSide, slot) == 0);
+                        .allMatch(other -> sumBookedWatts(other.orders(), oppositeSide, slot) == 0
+                                && (slot > 0 || acceptsDeliveredPrices(other.device(), terms)));
+    }
+
+    /** Returns whether the limit price of {@code terms} allows the price of each opposite fill that began in the running slot. */
+    private boolean acceptsDeliveredPrices(Device device, OrderTerms terms) {
+        int sign = terms.side().getDirection().getSign();
+        return grid.listEvents(device.id()).stream()
+                .flatMap(event -> event.changes().stream())
+                .filter(change -> change.kind() == FillKind.FILL && sign * change.energyWh() < 0)
+                .filter(change -> toSlot(change.startMillis()) == 0 && change.startMillis() <= grid.getMarketMillis())
+                .allMatch(change -> change.amount() >= terms.limitPrice() * change.energyWh());
     }
 
     /** Returns the merit-order price just below the root's load. At a tranche edge the quote has the price just above it. */

@@ -144,7 +144,7 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure
+    @ExpectedFailure("the supply point cannot measure the load of a feeder that is cut off")
     void republishedTrancheThatACutOffFeederHasUsedIsNotSold() {
         buildTree(4);
         grid.place("a", buy(5000));
@@ -157,7 +157,7 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure
+    @ExpectedFailure("no balancing round follows a slot's last tick")
     void supplierGetsTheMeritOrderCostIfTwoFeedersCrossAnEdgeInTheLastTick() {
         buildSuppliedTree(4, 2000);
         grid.advanceTo(toSlotMillis(1) - 36_000);
@@ -169,7 +169,7 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure
+    @ExpectedFailure("a fill in the running slot does not wait for depth")
     void fillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildSuppliedTree(1, 8000);
         grid.place("a", buy(3500).withSlots(0, 0));
@@ -179,7 +179,7 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure
+    @ExpectedFailure("a feeder that is cut off knows only its own slice")
     void releaseOnACutOffFeederIsRefundedInTheTrancheOfTheSupplyPoint() {
         buildSuppliedTree(4, 8000);
         grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 9000))));
