@@ -17,8 +17,8 @@ final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
     private static final int MIN_REQUEST_SECONDS = 36;
 
-    /** 25p: the most supply spread that an order pays to fill at its command. See journal/supply-depth.md. */
-    private static final long MAX_COMMAND_SPREAD = 25_000_000;
+    /** GBP 1: the most supply spread that an order pays to fill at its command. See journal/supply-depth.md. */
+    private static final long MAX_COMMAND_SPREAD = 100_000_000;
 
     private record PlannedFill(int slot, long startSecond, int seconds, int watts) {}
 
