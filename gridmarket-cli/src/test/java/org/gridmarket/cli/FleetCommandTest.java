@@ -191,7 +191,8 @@ class FleetCommandTest {
             fleet.triggerHerd();
             waitUntil(() -> fleet.getFigures().commandCount() >= 500);
 
-            assertThat(fleet.getFigures().boughtWh()).isPositive();
+            // The orders queue until the slices have been balanced on the new supply curve.
+            waitUntil(() -> fleet.getFigures().boughtWh() > 0);
             assertThat(fleet.getFigures().refusalCount()).isZero();
             assertThat(fleet.getViolations().listExamples()).isEmpty();
         }
