@@ -197,7 +197,11 @@ class BenchChecksTest {
 
     @Test
     void detectsACancelThatReleasesNothing() {
-        runWithOverride("getChangeCount", event -> event.getType() == EventType.CANCELLED ? 0 : event.getChangeCount());
+        runWithOverride(
+                "getChangeCount",
+                event -> event.getType() == EventType.CANCELLED && event.getPendingReleaseWh() == 0
+                        ? 0
+                        : event.getChangeCount());
 
         assertViolation("keeps cancelled power");
     }
