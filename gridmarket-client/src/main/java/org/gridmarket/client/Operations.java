@@ -9,12 +9,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 
@@ -32,8 +37,18 @@ public final class Operations {
     private final Routing routing;
     private final String token;
     private final Supplier<ChangeOrigin> origins;
+    private final UnaryOperator<ChangeTicket> ticketCustomizer;
 
     Operations(Routing routing, String token, Supplier<ChangeOrigin> origins) {
+        this(routing, token, origins, UnaryOperator.identity());
+    }
+
+    private Operations(
+            Routing routing,
+            String token,
+            Supplier<ChangeOrigin> origins,
+            UnaryOperator<ChangeTicket> ticketCustomizer) {
+        this.ticketCustomizer = ticketCustomizer;
         this.routing = routing;
         this.token = token;
         this.origins = origins;
@@ -55,6 +70,46 @@ public final class Operations {
         Queue<Operation> unapplied = new ConcurrentLinkedQueue<>(copy);
         return (marketIds.size() < copy.size() ? routing.refresh(token) : routing.resolve(token, marketIds))
                 .thenCompose(resolved -> routing.callWithTable(token, table -> applyByTable(origin, unapplied, table)));
+    }
+
+    /**
+     * Applies an operation from a scenario file, which may be overdue or repeated, except where an operator has changed the
+     * same value since. Returns the parts that it left out: single slots of a supply publication, or else the whole operation.
+     *
+     * @param timeFunction returns the earliest market time at which a value of the operation, or of a part of it, was known
+     */
+    public CompletableFuture<List<Operation.OnMarket>> applyFromTimetable(
+            Operation.OnMarket operation, ToLongFunction<Operation.OnMarket> timeFunction) {
+        long timeMillis = timeFunction.applyAsLong(operation);
+        UnaryOperator<ChangeTicket> dating = ticket -> ticket.toBuilder()
+                .setFromTimetable(true)
+                .setStartMillis(Math.min(timeMillis, ticket.getStartMillis()))
+                .build();
+        return new Operations(routing, token, origins, dating)
+                .apply(operation)
+                .thenApply(applied -> List.<Operation.OnMarket>of())
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrap(failure) instanceof ClientException exception)
+                            || exception.getKind() != ClientException.Kind.SUPERSEDED) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return operation instanceof Operation.PublishSupply supply
+                                    && supply.slots().size() > 1
+                            ? applyHalves(supply, timeFunction)
+                            : CompletableFuture.completedFuture(List.of(operation));
+                });
+    }
+
+    private CompletableFuture<List<Operation.OnMarket>> applyHalves(
+            Operation.PublishSupply supply, ToLongFunction<Operation.OnMarket> timeFunction) {
+        List<SlotSupply> slots = supply.slots();
+        int middle = slots.size() / 2;
+        Operation.OnMarket first = new Operation.PublishSupply(supply.marketId(), slots.subList(0, middle));
+        Operation.OnMarket second = new Operation.PublishSupply(supply.marketId(), slots.subList(middle, slots.size()));
+        return applyFromTimetable(first, timeFunction)
+                .thenCompose(firstOmitted -> applyFromTimetable(second, timeFunction)
+                        .thenApply(secondOmitted -> Stream.concat(firstOmitted.stream(), secondOmitted.stream())
+                                .toList()));
     }
 
     /** Sends {@code unapplied}, and leaves in it the operations that a moved market has held up. */
@@ -117,7 +172,11 @@ public final class Operations {
                                 begin.setShardId(shardId).build())));
         return change.start(ticket -> routing.callLeader(
                         shardId,
-                        new UnaryRequest<>(token, OperationServiceGrpc.getApplyOperationsMethod(), request, ticket)))
+                        new UnaryRequest<>(
+                                token,
+                                OperationServiceGrpc.getApplyOperationsMethod(),
+                                request,
+                                ticketCustomizer.apply(ticket))))
                 .thenApply(response -> {
                     if (response.getSuperseded()) {
                         throw new ClientException(ClientException.Kind.SUPERSEDED, response.getError());

@@ -65,7 +65,9 @@ public final class ChangeLedger {
 
     /** Returns why the change with {@code ticket} must not write {@code subjects}, or null if it may. */
     public @Nullable String findConflict(ChangeTicket ticket, List<ChangeSubject> subjects) {
-        if (evicted != null && isLater(evicted, ticket)) {
+        // A row's time may precede every record, so eviction must not refuse it.
+        if (evicted != null
+                && (ticket.getFromTimetable() ? evicted.getOrder() >= ticket.getOrder() : isLater(evicted, ticket))) {
             return "the change is older than the shard's record of changes, so it cannot execute now;"
                     + " read the present value, and repeat the call if it is still needed";
         }
@@ -138,6 +140,10 @@ public final class ChangeLedger {
 
     private static boolean isLater(ChangeTicket executed, ChangeTicket candidate) {
         boolean hasLaterOrder = executed.getOrder() >= candidate.getOrder();
+        if (candidate.getFromTimetable()) {
+            return hasLaterOrder
+                    || (!executed.getFromTimetable() && executed.getStartMillis() >= candidate.getStartMillis());
+        }
         if (executed.getClientId() == 0 || executed.getClientId() != candidate.getClientId()) {
             return hasLaterOrder || executed.getStartMillis() > candidate.getStartMillis();
         }

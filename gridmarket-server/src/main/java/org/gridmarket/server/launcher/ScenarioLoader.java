@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,15 +25,18 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
-import org.gridmarket.scenario.OperationCoalescer;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.scenario.Timetable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Loads a scenario into a running cluster. Every step is idempotent, so an interrupted load is simply run again. */
 public final class ScenarioLoader {
     /** Devices or half hours per batch. One batch is in flight while the next is read. */
     private static final int BATCH_ROW_COUNT = 250_000;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioLoader.class);
+    private static final int MAX_CONCURRENT_CALLS = 32;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Scenario scenario;
@@ -74,9 +78,19 @@ public final class ScenarioLoader {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         List<Operation.OnMarket> knownOperations = listKnownOperations(nowMillis);
         BatchSender sender = new BatchSender(client.getOperations());
-        scenario.forEachSetupOperation(sender::addOperation);
-        knownOperations.forEach(sender::addOperation);
+        List<Operation.OnMarket> changes = new ArrayList<>();
+        scenario.forEachSetupOperation(operation -> {
+            if (operation instanceof Operation.SetMargin margin) {
+                changes.add(margin);
+            } else {
+                sender.addOperation(operation);
+            }
+        });
         sender.finishBatches();
+        // Supply opens slots, so their margins and limits must be in place first.
+        knownOperations.stream().filter(Operation.SetLimit.class::isInstance).forEach(changes::add);
+        applyRows(client, changes, createTimetable(nowMillis));
+        publishSupply(client, nowMillis);
         monitor.awaitQuotes(knownOperations.stream()
                 .filter(operation -> opensSlot(operation, scenario.getParameters(), nowMillis))
                 .map(Operation.OnMarket::marketId)
@@ -87,7 +101,7 @@ public final class ScenarioLoader {
         return true;
     }
 
-    /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. */
+    /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. A slot whose supply an operator has changed since its row's time keeps that change. */
     public void publishForecasts(GridClient client) {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         BatchSender sender = new BatchSender(client.getOperations());
@@ -99,10 +113,26 @@ public final class ScenarioLoader {
         }
         // Supply opens slots, so their base load must be in place first.
         sender.finishBatches();
-        listKnownOperations(nowMillis).stream()
+        publishSupply(client, nowMillis);
+    }
+
+    private void publishSupply(GridClient client, long nowMillis) {
+        List<Operation.OnMarket> publications = listKnownOperations(nowMillis).stream()
                 .filter(Operation.PublishSupply.class::isInstance)
-                .forEach(sender::addOperation);
-        sender.finishBatches();
+                .toList();
+        applyRows(client, publications, createTimetable(nowMillis));
+    }
+
+    /** Applies {@code operations}, which must not overlap, and warns of each value that an operator's later change keeps. */
+    private static void applyRows(GridClient client, List<Operation.OnMarket> operations, Timetable timetable) {
+        for (List<Operation.OnMarket> batch : Lists.partition(operations, MAX_CONCURRENT_CALLS)) {
+            List<CompletableFuture<List<Operation.OnMarket>>> calls = batch.stream()
+                    .map(operation -> client.getOperations().applyFromTimetable(operation, timetable::findTimeMillis))
+                    .toList();
+            calls.forEach(call -> Futures.await(call).stream()
+                    .map(Timetable::describeOmission)
+                    .forEach(LOGGER::warn));
+        }
     }
 
     /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */
@@ -121,13 +151,14 @@ public final class ScenarioLoader {
 
     /** Returns the supply and limits in force at {@code nowMillis}, without the values that they superseded. */
     List<Operation.OnMarket> listKnownOperations(long nowMillis) {
-        OperationCoalescer coalescer = new OperationCoalescer();
-        scenario.getTimedOperations().stream()
+        return createTimetable(nowMillis)
+                .listOperations(nowMillis - nowMillis % scenario.getParameters().getSlotMillis());
+    }
+
+    private Timetable createTimetable(long nowMillis) {
+        return new Timetable(scenario.getTimedOperations().stream()
                 .filter(entry -> entry.timeMillis() <= nowMillis)
-                .map(TimedOperation::operation)
-                .forEach(coalescer::addOperation);
-        return coalescer.listOperations(
-                nowMillis - nowMillis % scenario.getParameters().getSlotMillis());
+                .toList());
     }
 
     /** Returns whether any market of {@code scenario} has an open slot at {@code nowMillis}. */

@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.scenario.OperationCoalescer;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.TimedOperation;
+import org.gridmarket.scenario.Timetable;
 
 /** Sends a partition's supply and limit events when they are due, in order for each market, without blocking. */
 final class OperationSender {
@@ -39,32 +39,35 @@ final class OperationSender {
     /** Applies {@code drop} to the supply in force and to later publications. */
     void startWindDrop(WindDrop drop, long nowMillis) {
         windDrop = drop;
-        OperationCoalescer coalescer = new OperationCoalescer();
-        operations.subList(0, sentCount).stream()
+        List<TimedOperation> publications = operations.subList(0, sentCount).stream()
                 .map(TimedOperation::operation)
                 .filter(Operation.PublishSupply.class::isInstance)
-                .forEach(coalescer::addOperation);
-        sendOperations(coalescer, nowMillis);
+                .map(publication -> new TimedOperation(nowMillis, publication))
+                .toList();
+        sendOperations(new Timetable(publications), nowMillis);
     }
 
     void sendDueOperations(long nowMillis) {
-        OperationCoalescer coalescer = new OperationCoalescer();
+        int firstIndex = sentCount;
         while (sentCount < operations.size() && operations.get(sentCount).timeMillis() <= nowMillis) {
-            coalescer.addOperation(operations.get(sentCount++).operation());
+            sentCount++;
         }
-        sendOperations(coalescer, nowMillis);
+        sendOperations(new Timetable(operations.subList(firstIndex, sentCount)), nowMillis);
     }
 
-    private void sendOperations(OperationCoalescer coalescer, long nowMillis) {
-        for (Operation.OnMarket operation : coalescer.listOperations(nowMillis - nowMillis % slotMillis)) {
-            sendOperation(windDrop.applyTo(operation));
+    private void sendOperations(Timetable timetable, long nowMillis) {
+        for (Operation.OnMarket operation : timetable.listOperations(nowMillis - nowMillis % slotMillis)) {
+            sendOperation(windDrop.applyTo(operation), timetable);
         }
     }
 
-    private void sendOperation(Operation.OnMarket operation) {
+    private void sendOperation(Operation.OnMarket operation, Timetable timetable) {
         CompletableFuture<Void> call = lastCallsByMarketId
                 .getOrDefault(operation.marketId(), CompletableFuture.completedFuture(null))
-                .thenCompose(previous -> connection.getClient().getOperations().apply(operation))
+                .thenCompose(previous ->
+                        connection.getClient().getOperations().applyFromTimetable(operation, timetable::findTimeMillis))
+                .thenAccept(omitted ->
+                        omitted.stream().map(Timetable::describeOmission).forEach(skippedRows))
                 .exceptionally(failure -> {
                     if (!(Futures.unwrap(failure) instanceof InvalidInputException refusal)) {
                         throw new CompletionException(Futures.unwrap(failure));

@@ -1,0 +1,94 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.gridmarket.cli.TestCommandLine.runCommand;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class FleetRerunTest {
+    private static final String START = "2030-01-15T17:30:00Z";
+    private static final String END = "2030-01-15T19:00:00Z";
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void overdueRowsKeepLaterChangesAndApplyElsewhere() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            runFleet(clusterOption, "first", "2030-01-15T17:00:02Z");
+            runCommand(0, "limit", "f", "--import-kw=5", "--start", START, "--end", END, clusterOption);
+            runCommand(0, "supply", "g", START, "100@500", clusterOption);
+
+            runFleet(clusterOption, "second", "2030-01-15T17:00:04Z");
+
+            assertThat(client.getQueries().getMarket("f").join().scheduledLimits())
+                    .filteredOn(limit -> limit.direction() == Direction.IMPORT)
+                    .extracting(ScheduledLimit::watts)
+                    .containsExactly(5000L);
+            await().untilAsserted(() -> assertThat(
+                            listPrices(client.getQueries().getMarket("g").join()))
+                    .containsExactly(5000, 50_000, 7000));
+        }
+    }
+
+    private static List<Integer> listPrices(MarketDetail market) {
+        return market.slots().stream()
+                .map(MarketDetail.Slot::price)
+                .filter(Objects::nonNull)
+                .map(price -> price.energyPrice())
+                .toList();
+    }
+
+    private void runFleet(String clusterOption, String outputName, String until) {
+        runCommand(
+                0,
+                "fleet",
+                directory.resolve("scenario"),
+                clusterOption,
+                "--until",
+                until,
+                "--output-directory",
+                directory.resolve(outputName));
+    }
+
+    private Scenario writeScenario() throws Exception {
+        Path files = Files.createDirectory(directory.resolve("scenario"));
+        Files.writeString(
+                files.resolve("network.csv"),
+                "node_id,parent_id,kind,import_limit_kw,export_limit_kw\ng,,gsp,90,90\nf,g,feeder,90,90\n");
+        Files.writeString(
+                files.resolve("devices.csv"),
+                "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw\nev,h,f,ev,7,0\n");
+        Files.writeString(files.resolve("supply.csv"), """
+                published_at,gsp_id,start,price_per_mwh,quantity_kw
+                2030-01-15T17:00:00Z,g,2030-01-15T17:00:00Z,50,100
+                2030-01-15T17:00:00Z,g,2030-01-15T17:30:00Z,60,100
+                2030-01-15T17:00:03Z,g,2030-01-15T18:00:00Z,70,100
+                """);
+        Files.writeString(
+                files.resolve("events.csv"),
+                "time,action,node_id,start,end,import_limit_kw,export_limit_kw\n2030-01-15T17:00:01Z,set_limit,f,%s,%s,50,50\n"
+                        .formatted(START, END));
+        return Scenario.open(files);
+    }
+}
