@@ -147,6 +147,10 @@ public final class GridClient implements AutoCloseable {
 
     /** Calls a unary method that any node serves, such as those of the control service, on a node that responds. */
     public <Q, R> CompletableFuture<R> callAnyNode(MethodDescriptor<Q, R> method, Q request) {
+        if (method.equals(ControlGrpc.getGetClusterStatusMethod())) {
+            // A node that reaches no other still reports its status, but serves no routing table.
+            return routing.callAnyNode(new UnaryRequest<>(token, method, request));
+        }
         OrderedCall change = new OrderedCall(
                 routing.getConnections().getClientId(),
                 origins.get(),

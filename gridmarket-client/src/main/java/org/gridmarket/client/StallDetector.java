@@ -1,54 +1,87 @@
 package org.gridmarket.client;
 
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * Notices when a thread that reads sockets has not run, as in a stopped process. A request that it reads just after such a
- * stall may have waited in its socket since the stall began.
+ * Notices when a server has not read its sockets, as in a stopped process. A request may then have waited since the stall
+ * began. The stall ends only when a probe that started after it has passed the whole backlog, however long that takes.
  */
-public final class StallDetector implements AutoCloseable {
-
-    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long MIN_STALL_NANOS = 3 * PERIOD_NANOS;
+public final class StallDetector {
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_STALL_NANOS = 3 * PROBE_INTERVAL_NANOS;
 
     private final LongSupplier nanoClock;
-    private @Nullable ScheduledFuture<?> sampling;
-    private long lastSampleNanos;
-    private long stallStartNanos;
-    private long backlogEndNanos;
+
+    /** Every request that arrived before this time has been read. */
+    private volatile long drainedNanos;
+
+    private volatile long lastReadNanos;
+
+    public StallDetector() {
+        this(System::nanoTime);
+    }
 
     StallDetector(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        lastSampleNanos = nanoClock.getAsLong();
-        backlogEndNanos = lastSampleNanos;
+        drainedNanos = nanoClock.getAsLong();
+        lastReadNanos = drainedNanos;
     }
 
-    public static StallDetector start(ScheduledExecutorService eventLoop) {
-        StallDetector detector = new StallDetector(System::nanoTime);
-        detector.sampling = eventLoop.scheduleWithFixedDelay(
-                detector::estimateArrivalNanos, PERIOD_NANOS, PERIOD_NANOS, TimeUnit.NANOSECONDS);
-        return detector;
+    /**
+     * Runs one probe after another, until {@code timer} shuts down.
+     *
+     * @param probe completes once the server has read the requests that had arrived at its start
+     * @param stallListener receives the start of a stall, before that stall ends
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // Only a timer that has shut down rejects the next probe.
+    public void startProbing(
+            ScheduledExecutorService timer, Supplier<CompletableFuture<?>> probe, LongConsumer stallListener) {
+        long startNanos = nanoClock.getAsLong();
+        probe.get().thenRun(() -> {
+            if (isStalled(nanoClock.getAsLong())) {
+                stallListener.accept(computeStallStartNanos());
+            }
+            drainedNanos = startNanos;
+            timer.schedule(
+                    () -> startProbing(timer, probe, stallListener),
+                    startNanos + PROBE_INTERVAL_NANOS - nanoClock.getAsLong(),
+                    TimeUnit.NANOSECONDS);
+        });
     }
 
-    /** Returns the earliest time at which a request that is being read now may have arrived. */
-    public synchronized long estimateArrivalNanos() {
+    /** Returns the time since which a request that is being read now may have waited, or empty if there is no stall. */
+    public synchronized OptionalLong findStallStartNanos() {
         long nowNanos = nanoClock.getAsLong();
-        if (nowNanos - lastSampleNanos > MIN_STALL_NANOS) {
-            stallStartNanos = lastSampleNanos;
-            backlogEndNanos = nowNanos + PERIOD_NANOS;
+        long startNanos = computeStallStartNanos();
+        if (isStalled(nowNanos)) {
+            return OptionalLong.of(startNanos);
         }
-        lastSampleNanos = nowNanos;
-        return nowNanos - backlogEndNanos < 0 ? stallStartNanos : nowNanos;
+        lastReadNanos = nowNanos;
+        return OptionalLong.empty();
     }
 
-    @Override
-    public void close() {
-        if (sampling != null) {
-            sampling.cancel(false);
+    /** A delayed request must not appear older than one that was read, and perhaps answered, before the stall. */
+    private long computeStallStartNanos() {
+        return lastReadNanos - drainedNanos > 0 ? lastReadNanos : drainedNanos;
+    }
+
+    /** Completes after {@code loop} has run {@code turnCount} tasks, each submitted after the previous one ran. */
+    public static CompletableFuture<Void> awaitTurns(Executor loop, int turnCount) {
+        CompletableFuture<Void> turn = CompletableFuture.completedFuture(null);
+        for (int index = 0; index < turnCount; index++) {
+            turn = turn.thenRunAsync(() -> {}, loop);
         }
+        return turn;
+    }
+
+    private boolean isStalled(long nowNanos) {
+        return nowNanos - drainedNanos > MIN_STALL_NANOS;
     }
 }

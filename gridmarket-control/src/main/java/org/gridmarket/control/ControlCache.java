@@ -2,6 +2,7 @@ package org.gridmarket.control;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
+import org.gridmarket.protocol.control.Member;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,19 +25,25 @@ public final class ControlCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlCache.class);
     private static final int MAX_RECENT_CHANGES = 256;
 
+    /** How long a node trusts its tokens without an answer from any other node. */
+    private static final Duration CONFIRMATION_VALIDITY = Duration.ofSeconds(30);
+
     private final ControlStateWriter writer;
+    private final ControlView seedView;
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private volatile Content content;
     private volatile boolean populated;
+    private volatile long confirmationNanos = System.nanoTime() - CONFIRMATION_VALIDITY.toNanos();
 
     /** A view and the consecutive changes that led to it. */
     private record Content(ControlView view, List<ControlChange> recentChanges) {}
 
     private record Waiter(long knownVersion, CompletableFuture<Void> future) {}
 
-    /** Reads {@code file}. If it is missing or damaged, {@code initialState} only tells the node which peers to ask. */
+    /** Reads {@code file}. If it is missing, damaged or outdated, {@code initialState} only tells the node which peers to ask. */
     ControlCache(Path file, ControlState initialState) {
         writer = new ControlStateWriter(file);
+        seedView = new ControlView(initialState);
         ControlState state = initialState;
         try {
             state = ControlStateFile.readState(file);
@@ -47,6 +56,31 @@ public final class ControlCache implements AutoCloseable {
 
     public ControlView getView() {
         return content.view();
+    }
+
+    /** Returns the member from the view or else from the node's bundle, which may be newer than its disk. */
+    public @Nullable Member findMember(String nodeId) {
+        Member member = getView().findMember(nodeId);
+        return member != null ? member : seedView.findMember(nodeId);
+    }
+
+    /** Returns the peers that the node's bundle names. */
+    List<String> listSeedPeerIds(String nodeId) {
+        return seedView.listPeerIds(nodeId);
+    }
+
+    /** Returns whether the view has recently been compared with another node's. If not, it may hold revoked tokens. */
+    public boolean isConfirmed() {
+        return isConfirmedWithin(CONFIRMATION_VALIDITY);
+    }
+
+    boolean isConfirmedWithin(Duration maxAge) {
+        return System.nanoTime() - confirmationNanos < maxAge.toNanos();
+    }
+
+    /** Records that the view includes the answer to a request that was sent at {@code requestNanos}. */
+    void markConfirmed(long requestNanos) {
+        confirmationNanos = requestNanos;
     }
 
     /** Returns whether the view came from the disk, a peer or the log. */

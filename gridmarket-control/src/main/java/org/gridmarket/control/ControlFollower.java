@@ -1,11 +1,17 @@
 package org.gridmarket.control;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +23,9 @@ import org.slf4j.LoggerFactory;
 final class ControlFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlFollower.class);
     private static final Duration POLL_WAIT = Duration.ofSeconds(5);
-    private static final long STARTUP_TIMEOUT_MILLIS = 1000;
+    private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
+    private static final Duration CONFIRMATION_INTERVAL = POLL_WAIT.multipliedBy(2);
+    private static final int FALLBACK_MEMBER_COUNT = 3;
     private static final long RETRY_DELAY_MILLIS = 250;
 
     /** Each random poll can open a connection, so they are rare. */
@@ -40,22 +48,69 @@ final class ControlFollower {
      */
     void catchUp() throws InterruptedException {
         if (cache.isPopulated()) {
-            List<CompletableFuture<ControlUpdate>> responses = cache.getView().listPeerIds(nodeId).stream()
-                    .map(source -> peers.requestUpdate(source, Duration.ZERO)
-                            .orTimeout(STARTUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
-                    .toList();
-            for (CompletableFuture<ControlUpdate> response : responses) {
-                applyResponse(response);
-            }
+            fetchChanges(cache.getView().listPeerIds(nodeId));
         }
         while (!cache.isPopulated()) {
             pollSources(Duration.ZERO);
         }
     }
 
-    /** Runs one long poll. */
+    /** Runs one long poll or, if no source has answered for a while, asks all of them at once. */
     void followChanges() throws InterruptedException {
-        pollSources(POLL_WAIT);
+        if (!isConfirmationDue()) {
+            pollSources(POLL_WAIT);
+        } else if (!fetchChanges(cache.getView().listPeerIds(nodeId))
+                && !fetchChanges(listFallbackIds())
+                && !fetchFromLocalLeader()) {
+            // A whole state can take longer than CONFIRMATION_TIMEOUT_MILLIS.
+            pollSources(Duration.ZERO);
+        }
+    }
+
+    private boolean isConfirmationDue() {
+        return cache.isPopulated() && !cache.isConfirmedWithin(CONFIRMATION_INTERVAL);
+    }
+
+    /** Returns some other members, and the bundle's peers, since those in the cache may all be down or removed. */
+    private List<String> listFallbackIds() {
+        List<String> memberIds = new ArrayList<>(cache.getView().getNodeIds());
+        Collections.shuffle(memberIds);
+        Set<String> excludedIds = new HashSet<>(cache.getView().listPeerIds(nodeId));
+        excludedIds.add(nodeId);
+        return Stream.concat(
+                        memberIds.stream()
+                                .filter(id -> !excludedIds.contains(id))
+                                .limit(FALLBACK_MEMBER_COUNT),
+                        cache.listSeedPeerIds(nodeId).stream().filter(id -> !memberIds.contains(id)))
+                .toList();
+    }
+
+    /** Asks all {@code sourceIds} at once, and returns whether any responded. */
+    private boolean fetchChanges(List<String> sourceIds) throws InterruptedException {
+        return confirmView(() -> sourceIds.stream()
+                .map(source -> peers.requestUpdate(source, Duration.ZERO))
+                .toList());
+    }
+
+    /** Succeeds if this node leads the control shard, which after a forced recovery needs no peer. */
+    private boolean fetchFromLocalLeader() throws InterruptedException {
+        return confirmView(() -> List.of(peers.proposeChange(nodeId, ControlChanges.NONE)));
+    }
+
+    private boolean confirmView(Supplier<List<CompletableFuture<ControlUpdate>>> requester)
+            throws InterruptedException {
+        long requestNanos = System.nanoTime();
+        List<CompletableFuture<ControlUpdate>> responses = requester.get().stream()
+                .map(response -> response.orTimeout(CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .toList();
+        boolean hasResponse = false;
+        for (CompletableFuture<ControlUpdate> response : responses) {
+            hasResponse |= applyResponse(response);
+        }
+        if (hasResponse) {
+            cache.markConfirmed(requestNanos);
+        }
+        return hasResponse;
     }
 
     /** Asks any one member, because all the peers that the cache names may have been replaced or be as outdated. */
@@ -70,8 +125,13 @@ final class ControlFollower {
             // A paused or partitioned source looks like one without changes until the poll times out.
             CompletableFuture<ControlUpdate> missedUpdate =
                     peers.awaitMissedVersion().thenCompose(peerId -> peers.requestUpdate(peerId, Duration.ZERO));
+            long requestNanos = System.nanoTime();
             if (applyResponse(peers.requestUpdate(source, wait).applyToEither(missedUpdate, update -> update))) {
+                cache.markConfirmed(requestNanos);
                 return;
+            }
+            if (isConfirmationDue()) {
+                break;
             }
         }
         if (++failedPollCount % FAILED_POLLS_PER_RANDOM_POLL == 0) {

@@ -55,6 +55,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private final ControlProposer proposer;
     private final OperatorChanges changes;
     private final GridClient client;
+    private final long startupVersion;
     private final Supplier<CompletableFuture<ClusterStatus>> status;
     private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
 
@@ -67,6 +68,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         this.client = client;
         proposer = control.createProposer();
         changes = control.createOperatorChanges();
+        startupVersion = control.getView().getVersion();
         long cacheMillis =
                 STATUS_CACHE_MILLIS_PER_NODE * control.getView().getNodeIds().size();
         status = Suppliers.memoizeWithExpiration(control::collectStatus, Duration.ofMillis(cacheMillis))::get;
@@ -82,11 +84,8 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
 
     @Override
     public void beginChange(BeginChangeRequest request, StreamObserver<ChangeTicket> observer) {
-        long arrivalNanos = System.nanoTime();
-        runOperatorCall(
-                observer,
-                markets -> changes.issueTicket(
-                        request.getAgeMillis() + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos)));
+        long startNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.getAgeMillis());
+        runOperatorCall(observer, markets -> changes.issueTicket(startNanos, startupVersion));
     }
 
     @Override

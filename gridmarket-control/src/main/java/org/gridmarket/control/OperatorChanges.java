@@ -2,13 +2,17 @@ package org.gridmarket.control;
 
 import io.grpc.Context;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeTicket;
@@ -25,17 +29,45 @@ public final class OperatorChanges {
         this.shards = shards;
     }
 
-    ChangeTicket issueTicket(long ageMillis) throws InterruptedException {
-        long startMillis = shards.computeChangeStartMillis(ageMillis);
-        return ChangeTickets.createTicket(proposer.readLatestView().getVersion(), startMillis).toBuilder()
+    /**
+     * Issues a ticket for a change that the operator made at {@code startNanos}. Recorded start times can be ahead of this node's
+     * clock: they come from other nodes, and a simulated clock restarts at its last stamp, before any pause.
+     *
+     * @param startupVersion the control version that this node had when it started
+     */
+    ChangeTicket issueTicket(long startNanos, long startupVersion) throws InterruptedException {
+        ControlView view = proposer.readLatestView();
+        long leadMillis =
+                Math.max(0, findLatestStartMillis(view, Long.MAX_VALUE) + 1 - shards.computeChangeStartMillis(0));
+        long startMillis =
+                shards.computeChangeStartMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                        + leadMillis;
+        if (view.getClock().simulated()) {
+            startMillis = Math.max(startMillis, findLatestStartMillis(view, startupVersion));
+        }
+        return ChangeTickets.createTicket(view.getVersion(), startMillis).toBuilder()
                 .setSecretSeed(Tokens.generateSeed())
                 .build();
+    }
+
+    /** Returns the latest start among the changes whose tickets were issued before {@code endVersion}, or 0. */
+    private static long findLatestStartMillis(ControlView view, long endVersion) {
+        ChangeLedgerState changes = view.getState().getChanges();
+        return Stream.concat(
+                        Stream.of(changes.getEvicted()),
+                        changes.getRecordsList().stream().map(ChangeRecord::getTicket))
+                .filter(ticket -> ticket.getOrder() < endVersion)
+                .mapToLong(ChangeTicket::getStartMillis)
+                .reduce(0, Math::max);
     }
 
     /** Returns the real time since the operator made the change of the current gRPC call. */
     Duration computeCurrentAge(ControlView view) {
         ChangeTicket ticket = ChangeTickets.findCurrent();
-        long ageMillis = ticket == null ? 0 : Math.max(0, shards.computeChangeStartMillis(0) - ticket.getStartMillis());
+        if (ticket == null) {
+            return ChangeTickets.computeCallAge();
+        }
+        long ageMillis = Math.max(0, shards.computeChangeStartMillis(0) - ticket.getStartMillis());
         return Duration.ofMillis((long) (ageMillis / view.getClock().speed()));
     }
 
@@ -43,15 +75,27 @@ public final class OperatorChanges {
     public ControlView commitChange(List<ChangeSubject> subjects, Function<ControlView, ControlChange> planner)
             throws InterruptedException {
         ChangeTicket ticket = ChangeTickets.findCurrent();
+        boolean isStartUnknown = ticket == null && ChangeTickets.isCallDelayed();
         if (ticket == null) {
-            ticket = issueTicket(0);
+            ticket = issueTicket(
+                    System.nanoTime() - ChangeTickets.computeCallAge().toNanos(), 0);
             ChangeTickets.checkNotCancelled(Context.current());
         }
         ChangeRecord record = ChangeRecord.newBuilder()
                 .setTicket(ticket.toBuilder().clearSecretSeed())
                 .addAllSubjects(subjects)
                 .build();
-        return proposer.updateState(view -> planChange(view, record, planner));
+        try {
+            return proposer.updateState(view -> planChange(view, record, planner));
+        } catch (StatusRuntimeException exception) {
+            if (isStartUnknown && exception.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+                throw Status.ABORTED
+                        .withDescription(ChangeTickets.UNKNOWN_ORDER)
+                        .withCause(exception)
+                        .asRuntimeException();
+            }
+            throw exception;
+        }
     }
 
     /** A change that the state already satisfies is recorded too, because it supersedes earlier ones. */

@@ -110,7 +110,8 @@ public sealed interface Operation {
 
     /**
      * Schedules limits for {@code [startMillis, endMillis)}. Where limits overlap, the lowest applies. A limit supersedes
-     * only the one with the same direction and period, in which a start in the past counts as the present. Either power may be
+     * at most one with the same direction and remaining period: that with its start, or else one that was not planned
+     * ahead. Either power may be
      * {@link ScheduledLimit#UNCHANGED} or {@link ScheduledLimit#NORMAL}.
      *
      * @param replace whether it supersedes every earlier limit inside its period. Such an operation may come from a timetable

@@ -2,6 +2,7 @@ package org.gridmarket.gateway.http;
 
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -14,10 +15,11 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.NanoTime;
 import org.eclipse.jetty.util.Promise;
 import org.gridmarket.client.ChangeOrigin;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
-import org.gridmarket.client.StallDetector;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request through authentication, the quotas and its route's handler. */
@@ -27,7 +29,7 @@ final class RouteHandler extends Handler.Abstract {
     private final HttpLimits limits;
     private final Quotas quotas;
     private final HttpMetrics metrics;
-    private final StallDetector stalls;
+    private final ArrivalEstimator arrivals;
     private final FairExecutor workers;
 
     RouteHandler(
@@ -36,10 +38,10 @@ final class RouteHandler extends Handler.Abstract {
             HttpLimits limits,
             Quotas quotas,
             HttpMetrics metrics,
-            StallDetector stalls,
+            ArrivalEstimator arrivals,
             FairExecutor workers) {
         this.workers = workers;
-        this.stalls = stalls;
+        this.arrivals = arrivals;
         this.router = router;
         this.authenticator = authenticator;
         this.limits = limits;
@@ -78,7 +80,9 @@ final class RouteHandler extends Handler.Abstract {
     private final class Exchange extends org.eclipse.jetty.server.Request.Wrapper {
         private final org.eclipse.jetty.server.Response output;
         private final String path;
-        private final long arrivalNanos = stalls.estimateArrivalNanos();
+        private final long readNanos = System.nanoTime();
+        private final OptionalLong stallStartNanos =
+                arrivals.findStallStartNanos(getConnectionMetaData().getConnection());
         private final DisconnectionDetector disconnection;
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
@@ -96,15 +100,25 @@ final class RouteHandler extends Handler.Abstract {
             return Request.findBearerToken(getHeaders())
                     .map(authenticator::findCaller)
                     .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                    .exceptionallyCompose(failure -> router.isHealthCheck(path)
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.failedFuture(failure))
                     .thenCompose(this::dispatch)
                     .thenApplyAsync(this::reserveResponse, this::executeTask)
-                    .exceptionally(failure -> router.formatFailure(path, Failures.translate(failure, path, limits)))
+                    .exceptionally(failure -> router.formatFailure(path, translateFailure(failure)))
                     .thenCompose(response -> {
                         disconnection.stopPolling();
                         metrics.recordResponse(caller, response.status(), NanoTime.since(getBeginNanoTime()));
                         return ResponseWriter.write(response, output, this::reserveMemory, this::executeTask);
                     })
                     .whenComplete((written, failure) -> releaseResources());
+        }
+
+        private HttpException translateFailure(Throwable failure) {
+            // The request's date is then a lower bound, so the other change need not be later.
+            return stallStartNanos.isPresent() && Gateway.hasKind(failure, ClientException.Kind.SUPERSEDED)
+                    ? HttpException.unavailable(ChangeTickets.UNKNOWN_ORDER)
+                    : Failures.translate(failure, path, limits);
         }
 
         /** Runs a parse or an encoding. Only operators and requests without a token may occupy every worker. */
@@ -168,7 +182,7 @@ final class RouteHandler extends Handler.Abstract {
 
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
-            ChangeOrigin origin = new ChangeOrigin(arrivalNanos, disconnection::isAbandoned);
+            ChangeOrigin origin = new ChangeOrigin(stallStartNanos.orElse(readNanos), disconnection::isAbandoned);
             handlerResponse =
                     route.handler().handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin));
             // The copy keeps the timeout from failing a future that the handler shares between requests.

@@ -10,7 +10,7 @@ import java.util.List;
  * method throws {@code PERMISSION_DENIED}.
  *
  * @param name the token's name; callers with the same name share one admission quota
- * @param deviceIdPrefixes an aggregator's scope: it owns each device whose id starts with one of them
+ * @param deviceIdPrefixes an aggregator's scope: see {@link DeviceScope}
  */
 public record Caller(String name, Role role, List<String> deviceIdPrefixes) {
     public static final Context.Key<Caller> CONTEXT_KEY = Context.key("gridmarket-caller");

@@ -11,7 +11,9 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.gridmarket.protocol.control.ControlGrpc;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +28,20 @@ public final class TokenInterceptor implements ServerInterceptor {
     private static final Status INVALID_TOKEN =
             Status.UNAUTHENTICATED.withDescription("the bearer token is missing, unknown or revoked");
 
+    public static final String UNCONFIRMED_TOKENS = "the node reaches no other node, so it cannot confirm the token";
+
+    private static final Status UNCONFIRMED = Status.UNAVAILABLE.withDescription(UNCONFIRMED_TOKENS);
+
     private final Function<ByteString, @Nullable Caller> callersBySecretHash;
+    private final BooleanSupplier isConfirmed;
 
     public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash) {
+        this(callersBySecretHash, () -> true);
+    }
+
+    /** @param isConfirmed false while the tokens may be outdated; then only the cluster's status is served, for diagnosis */
+    public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash, BooleanSupplier isConfirmed) {
+        this.isConfirmed = isConfirmed;
         this.callersBySecretHash = callersBySecretHash;
     }
 
@@ -41,8 +54,12 @@ public final class TokenInterceptor implements ServerInterceptor {
                 : "";
         ByteString secretHash = Tokens.hashSecret(secret);
         Caller caller = callersBySecretHash.apply(secretHash);
-        if (caller == null) {
-            call.close(INVALID_TOKEN, new Metadata());
+        boolean isUnavailable = !isConfirmed.getAsBoolean()
+                && !call.getMethodDescriptor()
+                        .getFullMethodName()
+                        .equals(ControlGrpc.getGetClusterStatusMethod().getFullMethodName());
+        if (isUnavailable || caller == null) {
+            call.close(isUnavailable ? UNCONFIRMED : INVALID_TOKEN, new Metadata());
             return new ServerCall.Listener<>() {};
         }
         Context context = Context.current().withValues(Caller.CONTEXT_KEY, caller, SECRET_KEY, secret);
@@ -90,6 +107,10 @@ public final class TokenInterceptor implements ServerInterceptor {
             if (!revoked && callersBySecretHash.apply(secretHash) == null) {
                 revoked = true;
                 close(INVALID_TOKEN, new Metadata());
+            }
+            if (!revoked && !isConfirmed.getAsBoolean()) {
+                revoked = true;
+                close(UNCONFIRMED, new Metadata());
             }
             return revoked;
         }

@@ -9,6 +9,9 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.v1.ChangeTicket;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,34 @@ public final class ChangeTickets implements ServerInterceptor {
     public static final Metadata.Key<byte[]> HEADER =
             Metadata.Key.of("change-ticket-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
+    public static final String UNKNOWN_ORDER =
+            "the change did not execute: the node stalled, and cannot tell whether another"
+                    + " change of the same value came later; read the present value, and repeat the call if it is still needed";
+
     private static final Context.Key<byte[]> CONTEXT_KEY = Context.key("gridmarket-change-ticket");
+    private static final Context.Key<Arrival> ARRIVAL_KEY = Context.key("gridmarket-arrival");
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Supplier<OptionalLong> stallStart;
+
+    private record Arrival(long earliestNanos, boolean isDelayed) {}
+
+    /** @param stallStart returns the {@link System#nanoTime} since which a call that starts now may have waited in its socket */
+    public ChangeTickets(Supplier<OptionalLong> stallStart) {
+        this.stallStart = stallStart;
+    }
+
+    /** Returns the longest time that can have passed since the current gRPC call arrived, or zero outside a call. */
+    public static Duration computeCallAge() {
+        Arrival arrival = ARRIVAL_KEY.get();
+        return arrival == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - arrival.earliestNanos());
+    }
+
+    /** Returns whether the current gRPC call was read after a stall, so that its age is only an upper bound. */
+    public static boolean isCallDelayed() {
+        Arrival arrival = ARRIVAL_KEY.get();
+        return arrival != null && arrival.isDelayed();
+    }
 
     /** Returns a random id that is not 0. */
     public static long generateId() {
@@ -65,9 +94,9 @@ public final class ChangeTickets implements ServerInterceptor {
     @Override
     public <I, O> ServerCall.Listener<I> interceptCall(
             ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-        byte[] ticket = headers.get(HEADER);
-        return ticket == null
-                ? next.startCall(call, headers)
-                : Contexts.interceptCall(Context.current().withValue(CONTEXT_KEY, ticket), call, headers, next);
+        OptionalLong stallStartNanos = stallStart.get();
+        Arrival arrival = new Arrival(stallStartNanos.orElseGet(System::nanoTime), stallStartNanos.isPresent());
+        Context context = Context.current().withValues(CONTEXT_KEY, headers.get(HEADER), ARRIVAL_KEY, arrival);
+        return Contexts.interceptCall(context, call, headers, next);
     }
 }

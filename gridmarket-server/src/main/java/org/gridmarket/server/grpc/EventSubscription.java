@@ -28,6 +28,10 @@ final class EventSubscription {
     private final RecentRecords recentRecords;
     private final DeviceScope scope;
     private final List<byte[]> prefixes;
+
+    /** Whether the index of recent events, which compares only the bytes of a prefix, selects no device outside the scope. */
+    private final boolean isIndexExact;
+
     private final Set<String> feederIds;
     private volatile long position;
     private boolean positionVerified;
@@ -38,6 +42,7 @@ final class EventSubscription {
         long endPosition = state.getHistory().getEndPosition();
         Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
         this.scope = scope;
+        this.isIndexExact = scope.hasOnlyTerminatedPrefixes();
         this.prefixes = scope.prefixes().stream()
                 .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
                 .toList();
@@ -85,7 +90,7 @@ final class EventSubscription {
         long nextPosition = position;
         Predicate<String> feederFilter = this::includesFeeder;
         EntryRecords.Visitor collector = (eventPosition, bytes, offset, length) -> {
-            if (matchesFeeder(bytes, offset, length)) {
+            if (isIndexExact ? matchesFeeder(bytes, offset, length) : matches(bytes, offset, length)) {
                 events.add(eventPosition, bytes, offset, length);
             }
         };

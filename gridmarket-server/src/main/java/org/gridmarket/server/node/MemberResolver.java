@@ -49,7 +49,7 @@ final class MemberResolver implements AddressResolver {
 
     @Override
     public @Nullable InetSocketAddress resolveAddress(String nodeId) {
-        Member member = cache.getView().findMember(nodeId);
+        Member member = cache.findMember(nodeId);
         if (member == null) {
             return null;
         }

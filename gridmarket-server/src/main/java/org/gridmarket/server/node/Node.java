@@ -38,6 +38,7 @@ import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.gateway.http.Authenticator;
 import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.HttpLimits;
 import org.gridmarket.gateway.http.HttpServer;
 import org.gridmarket.gateway.http.Router;
@@ -76,6 +77,7 @@ public final class Node {
     private static final int MAX_EVENT_LOOP_COUNT = 4;
 
     private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
+    private static final long CONFIRMATION_POLL_MILLIS = 20;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final NodeBundle bundle;
@@ -139,6 +141,9 @@ public final class Node {
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, createMetrics(control, shards));
+        while (!cache.isConfirmed()) {
+            Thread.sleep(CONFIRMATION_POLL_MILLIS);
+        }
         control.markServing();
         GatewayWarmUp.startThread(client);
     }
@@ -190,9 +195,12 @@ public final class Node {
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,
                 tls,
-                new TokenInterceptor(hash -> cache.getView()
-                        .getCallersBySecretHash()
-                        .getOrDefault(hash, nodeRequests.getGatewayTokens().findCaller(hash))),
+                new TokenInterceptor(
+                        hash -> cache.getView()
+                                .getCallersBySecretHash()
+                                .getOrDefault(
+                                        hash, nodeRequests.getGatewayTokens().findCaller(hash)),
+                        cache::isConfirmed),
                 rates,
                 services));
     }
@@ -209,8 +217,10 @@ public final class Node {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
         // The node's own copy of the tokens answers even when no shard has a leader.
-        Authenticator authenticator = secret -> CompletableFuture.completedFuture(
-                Optional.ofNullable(cache.getView().getCallersBySecretHash().get(Tokens.hashSecret(secret))));
+        Authenticator authenticator = secret -> cache.isConfirmed()
+                ? CompletableFuture.completedFuture(Optional.ofNullable(
+                        cache.getView().getCallersBySecretHash().get(Tokens.hashSecret(secret))))
+                : CompletableFuture.failedFuture(HttpException.unavailable(TokenInterceptor.UNCONFIRMED_TOKENS));
         HttpApi.addRoutes(router, gateway, metrics);
         OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);

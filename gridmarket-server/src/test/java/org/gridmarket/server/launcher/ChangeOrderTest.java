@@ -8,9 +8,13 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +28,9 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.StatusReports;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.CreateTokenResponse;
@@ -34,6 +40,7 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +54,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ChangeOrderTest {
 
     private static final String FEEDER_ID = "north-1";
+
+    /** Longer than a restart, so that the restarted clock is still behind the time of the pause's end. */
+    private static final Duration PAUSE_DURATION = Duration.ofSeconds(15);
 
     @TempDir
     static Path directory;
@@ -141,6 +151,53 @@ class ChangeOrderTest {
 
         assertThatThrownBy(() -> setting.writeValue(proxy, 100).join()).hasMessageContaining("abandoned");
         assertThat(setting.readValue()).isEqualTo(30);
+    }
+
+    @Test
+    void changeAfterARestartIsNotSupersededByOneDuringThePause(@TempDir Path pausedDirectory) throws Exception {
+        ClockDefinition clock = new ClockDefinition(true, TestClusters.CLOCK.startMillis(), 60);
+        try (LocalCluster paused = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
+                GridClient client = GridClient.create(paused.getClusterFile())) {
+            new ClusterMaintenance(client).pauseCluster();
+            Thread.sleep(PAUSE_DURATION.toMillis());
+            TestClusters.createToken(
+                    client, TokenScope.newBuilder().setName("early").setRole(TokenScope.Role.READ_ONLY));
+            Setting.PARAMETER.writeValue(client, 100).join();
+        }
+        try (LocalCluster restarted = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
+                GridClient client = GridClient.create(restarted.getClusterFile())) {
+            long beforeRestartNanos = System.nanoTime() - PAUSE_DURATION.toNanos();
+
+            TestClusters.revokeToken(client, "early");
+            Setting.PARAMETER
+                    .writeValue(client.withOrigin(new ChangeOrigin(beforeRestartNanos, () -> false)), 30)
+                    .join();
+
+            assertThat(new ClusterMaintenance(client).readState().getTokensList())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a node cannot tell a retry without a ticket from a new call")
+    void retryWithoutATicketDoesNotReverseALaterChange() {
+        ManagedChannel channel = Grpc.newChannelBuilder(
+                        cluster.getClusterFile().nodes().get(0).grpcAddress(), InsecureChannelCredentials.create())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(
+                        Tokens.createHeaders(cluster.getClusterFile().operatorToken())))
+                .build();
+        try {
+            Parameters earlier = Parameters.newBuilder()
+                    .putValues(Parameter.GATE_SECONDS.getKey(), 100)
+                    .build();
+            ControlGrpc.newBlockingStub(channel).setParameters(earlier);
+            Setting.PARAMETER.writeValue(operator, 30).join();
+            ControlGrpc.newBlockingStub(channel).setParameters(earlier);
+        } finally {
+            channel.shutdownNow();
+        }
+
+        assertThat(Setting.PARAMETER.readValue()).isEqualTo(30);
     }
 
     @Test

@@ -1,0 +1,194 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.awaitility.core.ConditionFactory;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.node.DataDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A token reaches only its own devices, and nothing after its revocation. */
+@Timeout(180)
+class TokenReachTest {
+    private static final String TOKEN_NAME = "contractor";
+
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void prefixDoesNotEndInsideAWord() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            List<Device> devices = List.of(createDevice("acme-ev"), createDevice("acme2-ev"));
+            operator.getOperations()
+                    .apply(new Operation.EnrolDevices("north-1", devices))
+                    .join();
+            GridClient aggregator = TestClusters.createToken(
+                    operator,
+                    TokenScope.newBuilder()
+                            .setName("acme")
+                            .setRole(TokenScope.Role.AGGREGATOR)
+                            .addDeviceIdPrefixes("acme"));
+            CompletableFuture<String> firstDeviceId = new CompletableFuture<>();
+            aggregator.subscribeEvents(
+                    EventSelection.FROM_START, (shardId, event) -> firstDeviceId.complete(event.getDeviceId()));
+
+            TestClusters.assertDecided(TestClusters.placeOrder(operator, "acme2-ev", "north-1", "foreign"));
+            TestClusters.assertDecided(TestClusters.placeOrder(aggregator, "acme-ev", "north-1", "own"));
+
+            assertThat(firstDeviceId.get()).isEqualTo("acme-ev");
+            assertThat(TestClusters.placeOrder(aggregator, "acme2-ev", "north-1", "refused"))
+                    .isNotInstanceOf(CommandResult.Decided.class);
+        }
+    }
+
+    @Test
+    void nodeWithoutPeersServesOnlyItsStatus() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            String secret = createSecret(operator);
+            cluster.stopNode("node-3");
+            TestClusters.revokeToken(operator, TOKEN_NAME);
+            cluster.stopNode("node-1");
+            cluster.stopNode("node-2");
+
+            cluster.startNode("node-3");
+
+            awaitCondition().until(() -> fetchStatus(cluster, 2, "/healthz", secret) == 200);
+            assertThat(fetchStatus(cluster, 2, "/v1/caller", secret)).isEqualTo(503);
+            try (GridClient revoked =
+                    GridClient.create(ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(2)))) {
+                assertThatThrownBy(() -> Futures.await(revoked.withToken(secret)
+                                .callAnyNode(
+                                        ControlGrpc.getGetParametersMethod(),
+                                        GetParametersRequest.getDefaultInstance())))
+                        .isInstanceOf(ClientException.class);
+            }
+            try (GridClient newClient = GridClient.create(cluster.getClusterFile())) {
+                assertThat(ClusterMonitor.listProblems(new ClusterMaintenance(newClient).readStatus()))
+                        .contains("node-1 is unreachable");
+            }
+
+            cluster.startNode("node-1");
+            awaitCondition().until(() -> fetchStatus(cluster, 2, "/v1/caller", secret) == 401);
+            cluster.stopNode("node-1");
+            awaitCondition().until(() -> fetchStatus(cluster, 2, "/v1/caller", secret) == 503);
+        }
+    }
+
+    @Test
+    void nodeWithItsOriginalDataFindsTheNodesThatReplacedItsPeers() throws Exception {
+        LocalClusterOptions options =
+                TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(15));
+        try (LocalCluster original = LocalCluster.start(options, TestClusters.SCENARIO);
+                GridClient operator = GridClient.create(original.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(operator);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            maintenance.addNodes(files, Collections.nCopies(2, LoopbackPorts.HOST), 0, false);
+            try (LocalCluster spares = new LocalCluster(options)) {
+                spares.startNode("node-4");
+                spares.startNode("node-5");
+                spares.awaitHealthy();
+                for (String nodeId : List.of("node-2", "node-3")) {
+                    maintenance.drainNode(nodeId);
+                    maintenance.removeNode(files, nodeId);
+                    original.stopNode(nodeId);
+                }
+                String secret = createSecret(operator);
+                original.stopNode("node-1");
+                Files.move(directory.resolve("nodes/node-1/data"), directory.resolve("lost-data"));
+                new DataDirectory(files.readBundles().get(0)).formatReplicas(null);
+
+                original.startNode("node-1");
+
+                awaitCondition().until(() -> fetchStatus(original, 0, "/v1/caller", secret) == 200);
+                try (GridClient client = GridClient.create(spares.getClusterFile())) {
+                    assertThat(new ClusterMonitor(client, () -> {})
+                                    .awaitHealthy()
+                                    .getNodesCount())
+                            .isEqualTo(3);
+                }
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a cell without the control shard keeps its tokens, so that it can trade")
+    void cellThatMissedARevocationRefusesTheToken() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            String secret = createSecret(operator);
+            cluster.stopNode("node-5");
+            cluster.stopNode("node-6");
+            TestClusters.revokeToken(operator, TOKEN_NAME);
+            for (String nodeId : List.of("node-1", "node-2", "node-3", "node-4")) {
+                cluster.stopNode(nodeId);
+            }
+
+            cluster.startNode("node-5");
+            cluster.startNode("node-6");
+
+            int status =
+                    awaitCondition().until(() -> fetchStatus(cluster, 5, "/v1/caller", secret), code -> code != 503);
+            assertThat(status).isEqualTo(401);
+        }
+    }
+
+    private static Device createDevice(String deviceId) {
+        return new Device(deviceId, deviceId, "north-1", DeviceKind.EV, 7000, 0);
+    }
+
+    private static String createSecret(GridClient operator) {
+        TokenScope scope = TokenScope.newBuilder()
+                .setName(TOKEN_NAME)
+                .setRole(TokenScope.Role.OPERATOR)
+                .build();
+        return operator.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .join()
+                .getSecret();
+    }
+
+    private int fetchStatus(LocalCluster cluster, int nodeIndex, String path, String secret)
+            throws IOException, InterruptedException {
+        URI uri = URI.create(cluster.getClusterFile().nodes().get(nodeIndex).httpUrl() + path);
+        return http.send(
+                        HttpRequest.newBuilder(uri)
+                                .header("Authorization", "Bearer " + secret)
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+    }
+
+    private static ConditionFactory awaitCondition() {
+        return await().atMost(Duration.ofSeconds(60)).ignoreExceptionsInstanceOf(IOException.class);
+    }
+}

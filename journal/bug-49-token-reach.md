@@ -1,0 +1,14 @@
+# Tokens reached too far
+
+- **Found by** an independent stress test, an independent test of the operator's tools, and the project's records.
+- **Symptom.** A node that restarted while its peers were frozen accepted a revoked operator token. So did a node with the data of
+  `cluster init` after its peers had been replaced, and it never rejoined. A token for `acme` reached `acme2-ev`.
+- **Cause.** A node trusted its cached tokens for ever. It read `membership.txtpb` only with an empty disk. A scope used `startsWith`.
+- **Fix.** A node serves tokens only within 30 s of an answer from another node, or from its own control leader after a forced recovery.
+  When its peers are silent it also asks other members and those of its bundle. A prefix cannot end inside a run of letters and digits.
+- **Tests.** `TokenReachTest` has a case for each, which fails without its fix, and an expected failure for what is open.
+- **Cost.** A lone node answers `/metrics`, the dashboard and everything else but `cluster status` with 503. A stored prefix such as `ev`
+  no longer covers `ev1`; such a fleet needs ids with a separator, or one prefix for each first word.
+- **Open.** Two or more nodes that are cut off together confirm each other, and accept a token that was revoked meanwhile. Refusing would
+  stop a cut-off cell's trading, which the brief requires, since such a cell cannot tell a partition from a failed control shard. A lone
+  node accepts it for 30 s, and for `cluster status`.
