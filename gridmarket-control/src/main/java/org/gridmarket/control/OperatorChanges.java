@@ -7,12 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.ControlChange;
-import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeTicket;
@@ -30,35 +28,25 @@ public final class OperatorChanges {
     }
 
     /**
-     * Issues a ticket for a change that the operator made at {@code startNanos}. Recorded start times can be ahead of this node's
-     * clock: they come from other nodes, and a simulated clock restarts at its last stamp, before any pause.
+     * Issues a ticket for a change that the operator made at {@code startNanos}.
      *
      * @param startupVersion the control version that this node had when it started
      */
     ChangeTicket issueTicket(long startNanos, long startupVersion) throws InterruptedException {
         ControlView view = proposer.readLatestView();
-        long leadMillis =
-                Math.max(0, findLatestStartMillis(view, Long.MAX_VALUE) + 1 - shards.computeChangeStartMillis(0));
-        long startMillis =
-                shards.computeChangeStartMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
-                        + leadMillis;
+        ChangeTicket.Builder ticket = shards.startTicket(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         if (view.getClock().simulated()) {
-            startMillis = Math.max(startMillis, findLatestStartMillis(view, startupVersion));
+            // The clock restarts at the last stamp, which may precede the last changes of its previous run.
+            ticket.setStartMillis(view.getState().getChanges().getRecordsList().stream()
+                    .map(ChangeRecord::getTicket)
+                    .filter(earlier -> earlier.getOrder() < startupVersion
+                            && earlier.getStartMillis() <= ticket.getMaxPlausibleMillis())
+                    .mapToLong(ChangeTicket::getStartMillis)
+                    .reduce(ticket.getStartMillis(), Math::max));
         }
-        return ChangeTickets.createTicket(view.getVersion(), startMillis).toBuilder()
+        return ticket.setOrder(view.getVersion())
                 .setSecretSeed(Tokens.generateSeed())
                 .build();
-    }
-
-    /** Returns the latest start among the changes whose tickets were issued before {@code endVersion}, or 0. */
-    private static long findLatestStartMillis(ControlView view, long endVersion) {
-        ChangeLedgerState changes = view.getState().getChanges();
-        return Stream.concat(
-                        Stream.of(changes.getEvicted()),
-                        changes.getRecordsList().stream().map(ChangeRecord::getTicket))
-                .filter(ticket -> ticket.getOrder() < endVersion)
-                .mapToLong(ChangeTicket::getStartMillis)
-                .reduce(0, Math::max);
     }
 
     /** Returns the real time since the operator made the change of the current gRPC call. */

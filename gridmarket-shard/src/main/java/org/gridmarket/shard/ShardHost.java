@@ -17,6 +17,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -41,6 +43,8 @@ public final class ShardHost implements AutoCloseable {
 
     /** Covers the difference between two leaders' clocks, so that a change never seems older than one that preceded it. */
     private static final long CHANGE_AGE_TOLERANCE_MILLIS = 100;
+
+    private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
 
     private final Path shardsDirectory;
     private final NodeTransport transport;
@@ -156,10 +160,18 @@ public final class ShardHost implements AutoCloseable {
         return List.copyOf(replicasByShardId.values());
     }
 
+    /** Returns a ticket, without its order, for an operator's change that is {@code ageMillis} old in real time. */
+    public ChangeTicket.Builder startTicket(long ageMillis) {
+        long issueMillis = computeChangeStartMillis(0);
+        return ChangeTickets.createTicket(0, computeChangeStartMillis(ageMillis)).toBuilder()
+                .setIssueMillis(issueMillis)
+                .setMaxPlausibleMillis(issueMillis + (long) (clockSpeed * MAX_CLOCK_SKEW_MILLIS));
+    }
+
     /** Returns the market time of an operator's change that is {@code ageMillis} old in real time. */
     public long computeChangeStartMillis(long ageMillis) {
         long nowMillis = node.clock()
-                .findMarketMillis()
+                .findUnclampedMillis()
                 .orElseThrow(() -> new ReplicationException(
                         ReplicationException.Reason.UNAVAILABLE,
                         "the node has not yet agreed market time with a peer"));
@@ -279,7 +291,7 @@ public final class ShardHost implements AutoCloseable {
         if (!message.getForwarded()) {
             node.router().recordLeader(message.getMessages().getSourceShardId(), senderId);
         }
-        node.clock().observeStamp(message.getMessages().getSourceMarketMillis());
+        node.clock().observeMessageStamp(message.getMessages().getSourceMarketMillis());
         ShardLeader leader = replica.findLeader();
         if (leader != null) {
             leader.getSequencer().offerMessages(message.getMessages());

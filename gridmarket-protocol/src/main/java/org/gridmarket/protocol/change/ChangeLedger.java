@@ -145,10 +145,19 @@ public final class ChangeLedger {
                     || (!executed.getFromTimetable() && executed.getStartMillis() >= candidate.getStartMillis());
         }
         if (executed.getClientId() == 0 || executed.getClientId() != candidate.getClientId()) {
-            return hasLaterOrder || executed.getStartMillis() > candidate.getStartMillis();
+            return hasLaterOrder || hasLaterStart(executed, candidate);
         }
         long leadNanos = executed.getClientStartNanos() - candidate.getClientStartNanos();
         return leadNanos == 0 ? hasLaterOrder : leadNanos > 0;
+    }
+
+    private static boolean hasLaterStart(ChangeTicket executed, ChangeTicket candidate) {
+        long startMillis = executed.getStartMillis();
+        if (candidate.getIssueMillis() == 0) {
+            return startMillis > candidate.getStartMillis();
+        }
+        return startMillis <= candidate.getMaxPlausibleMillis()
+                && Math.min(startMillis, candidate.getIssueMillis()) > candidate.getStartMillis();
     }
 
     private static boolean overlaps(ChangeSubject first, ChangeSubject second) {

@@ -73,10 +73,11 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     }
 
     private CompletableFuture<ChangeTicket> issueTicket(ShardLeader leader, long ageMillis) {
-        long startMillis = host.computeChangeStartMillis(ageMillis);
+        ChangeTicket.Builder ticket = host.startTicket(ageMillis);
         return offerBatch(
                         leader, OperationBatch.newBuilder().setIssuesOrder(true).build())
-                .thenApply(response -> ChangeTickets.createTicket(response.getIssuedOrder(), startMillis));
+                .thenApply(
+                        response -> ticket.setOrder(response.getIssuedOrder()).build());
     }
 
     private static CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(

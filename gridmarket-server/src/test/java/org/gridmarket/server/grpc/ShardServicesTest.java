@@ -61,7 +61,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The gRPC services on one running cluster. Each test has its own devices. */
 class ShardServicesTest {
-    private static final Caller AGGREGATOR = new Caller("aggregator", Role.AGGREGATOR, List.of("far-2"));
+    private static final Caller AGGREGATOR = new Caller("aggregator", Role.AGGREGATOR, List.of("far-20"));
     private static final Caller VIEWER = new Caller("viewer", Role.READ_ONLY, List.of());
 
     @TempDir

@@ -3,6 +3,7 @@ package org.gridmarket.server.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -40,6 +41,7 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,6 +156,20 @@ class ChangeOrderTest {
     }
 
     @Test
+    void changeIsNotSupersededByAnEarlierOneFromAFastClock(@TempDir Path otherDirectory) throws Exception {
+        try (LocalCluster other = InProcessCluster.start(otherDirectory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(other.getClusterFile());
+                GridClient fastClient = GridClient.create(ClientOptions.of(other.getClusterFile())
+                        .withChannelCustomizer(channel -> channel.intercept(new TicketPostdater())))) {
+            for (Setting setting : Setting.values()) {
+                setting.writeValue(fastClient, 100).join();
+
+                assertThat(setting.writeValue(client, 30)).succeedsWithin(Duration.ofSeconds(60));
+            }
+        }
+    }
+
+    @Test
     void changeAfterARestartIsNotSupersededByOneDuringThePause(@TempDir Path pausedDirectory) throws Exception {
         ClockDefinition clock = new ClockDefinition(true, TestClusters.CLOCK.startMillis(), 60);
         try (LocalCluster paused = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
@@ -260,6 +276,27 @@ class ChangeOrderTest {
                 .isInstanceOfSatisfying(
                         ClientException.class,
                         exception -> assertThat(exception.getKind()).isEqualTo(ClientException.Kind.SUPERSEDED));
+    }
+
+    /** Gives each ticket the start that a clock ten minutes ahead would have given it. */
+    private static final class TicketPostdater implements ClientInterceptor {
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {
+                    byte[] ticket = headers.get(ChangeTickets.HEADER);
+                    if (ticket != null) {
+                        // In a concatenation of messages, the last value of a field applies.
+                        ChangeTicket start = ChangeTicket.newBuilder()
+                                .setStartMillis(TestClusters.CLOCK.startMillis() + 600_000)
+                                .build();
+                        headers.put(ChangeTickets.HEADER, Bytes.concat(ticket, start.toByteArray()));
+                    }
+                    super.start(listener, headers);
+                }
+            };
+        }
     }
 
     /** Fails the selected attempts as unavailable, before or after the node has executed them. */

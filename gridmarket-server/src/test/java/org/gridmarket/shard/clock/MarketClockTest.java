@@ -78,6 +78,17 @@ class MarketClockTest {
     }
 
     @Test
+    void utcClockDoesNotRestartBeforeItsOwnLogs() {
+        time.setWallMillis(NOW_MILLIS);
+        receiveWallTime("b", NOW_MILLIS);
+
+        utc.observeStamp(NOW_MILLIS + 600_000);
+        utc.observeMessageStamp(NOW_MILLIS + HOUR_MILLIS);
+
+        assertThat(utc.findMarketMillis()).hasValue(NOW_MILLIS + 600_000);
+    }
+
+    @Test
     void simulatedClockResumesFromTheLogAndIgnoresWallTime() {
         simulated.observeResponse("b", ClockReading.getDefaultInstance(), 0);
         simulated.observeStamp(NOW_MILLIS + HOUR_MILLIS);

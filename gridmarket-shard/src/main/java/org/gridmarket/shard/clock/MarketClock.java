@@ -12,6 +12,11 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
     /** Returns market time, or nothing until a peer has confirmed this node's clock. */
     OptionalLong findMarketMillis();
 
+    /** Like {@link #findMarketMillis}, but it follows wall clocks that are set back, so that it measures intervals meanwhile. */
+    default OptionalLong findUnclampedMillis() {
+        return findMarketMillis();
+    }
+
     /** Lets a halted clock run, and returns whether it was halted. */
     default boolean resume() {
         return false;
@@ -24,6 +29,9 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
 
     /** Receives the stamp of a committed log entry. */
     default void observeStamp(long marketMillis) {}
+
+    /** Receives the stamp of another shard's entry, which may come from other nodes' clocks. */
+    default void observeMessageStamp(long marketMillis) {}
 
     ClockReading createReading();
 

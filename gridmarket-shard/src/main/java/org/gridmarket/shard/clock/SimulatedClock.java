@@ -62,6 +62,11 @@ final class SimulatedClock implements MarketClock {
     }
 
     @Override
+    public void observeMessageStamp(long marketMillis) {
+        observeStamp(marketMillis);
+    }
+
+    @Override
     public synchronized ClockReading createReading() {
         return ClockReading.newBuilder()
                 .setSimulatedMillis(computeMillis(time.getMonotonicNanos()))

@@ -29,11 +29,25 @@ final class UtcClock implements MarketClock {
 
     @Override
     public synchronized OptionalLong findMarketMillis() {
-        if (offsetMillis.isEmpty()) {
+        OptionalLong unclampedMillis = findUnclampedMillis();
+        if (unclampedMillis.isEmpty()) {
             return OptionalLong.empty();
         }
-        latestMillis = Math.max(latestMillis, time.getMonotonicMillis() + offsetMillis.getAsLong());
+        latestMillis = Math.max(latestMillis, unclampedMillis.getAsLong());
         return OptionalLong.of(latestMillis);
+    }
+
+    @Override
+    public synchronized OptionalLong findUnclampedMillis() {
+        return offsetMillis.isEmpty()
+                ? offsetMillis
+                : OptionalLong.of(time.getMonotonicMillis() + offsetMillis.getAsLong());
+    }
+
+    /** After a restart, only the logs show how far market time had run before the wall clocks were set back. */
+    @Override
+    public synchronized void observeStamp(long marketMillis) {
+        latestMillis = Math.max(latestMillis, marketMillis);
     }
 
     @Override
