@@ -158,6 +158,8 @@ public final class ControlPlane implements AutoCloseable {
                 .setDiskFreeBytes(disk.freeBytes())
                 .setDiskTotalBytes(disk.totalBytes())
                 .setDiskState(disk.getState())
+                .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
+                .setMemoryState(shardHost.getMarketMemory().getState())
                 .putAllParameterHashes(listLeaders().stream()
                         .collect(Collectors.toMap(
                                 leader -> leader.getReplica().getShardId(),

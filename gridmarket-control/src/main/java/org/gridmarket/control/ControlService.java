@@ -35,6 +35,7 @@ import org.gridmarket.protocol.control.GetParametersRequest;
 import org.gridmarket.protocol.control.ListTokensRequest;
 import org.gridmarket.protocol.control.ListTokensResponse;
 import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.Token;
@@ -109,8 +110,13 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void beginLoad(BeginLoadRequest request, StreamObserver<Load> observer) {
         runOperatorCall(observer, markets -> {
-            ControlView placed = proposer.updateState(
-                    view -> ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash()));
+            List<NodeStatus> nodes = status.get().join().getNodesList();
+            ControlView placed = proposer.updateState(view -> {
+                ControlChange change =
+                        ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash());
+                LoadCapacity.checkMemory(view, change.getMarketsList(), nodes);
+                return change;
+            });
             return placed.getState().getLoad();
         });
     }

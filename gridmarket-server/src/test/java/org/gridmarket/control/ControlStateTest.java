@@ -10,12 +10,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.gridmarket.protocol.control.MarketDefinition;
+import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.protocol.control.TokenScope.Role;
@@ -123,5 +126,26 @@ class ControlStateTest {
     private static Token createToken(String name, Role role) {
         return Tokens.createToken(
                 TokenScope.newBuilder().setName(name).setRole(role).build(), "secret of " + name);
+    }
+
+    @Test
+    void aLoadThatExceedsANodesMemoryIsRefused() {
+        List<NodeStatus> nodes = List.of(NodeStatus.newBuilder()
+                .setMember(Member.newBuilder().setId("b"))
+                .setMemoryLimitBytes(1L << 30)
+                .build());
+        IntConsumer checkLoad = deviceCount -> LoadCapacity.checkMemory(
+                INITIAL,
+                ControlChanges.beginLoad(
+                                INITIAL,
+                                List.of(ROOT.toBuilder()
+                                        .setDeviceCount(deviceCount)
+                                        .build()),
+                                7)
+                        .getMarketsList(),
+                nodes);
+
+        checkLoad.accept(1_000_000);
+        assertThatThrownBy(() -> checkLoad.accept(10_000_000)).hasMessageContaining("but its heap allows 819 MiB");
     }
 }

@@ -6,7 +6,11 @@ import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -14,6 +18,7 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
@@ -63,6 +68,47 @@ class FullDiskTest {
             assertThat(decisions.get(2).getRefusalReason()).isEqualTo(RefusalReason.DISK_FULL);
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void scarceMemoryRefusesEnrolmentAndLargeBooksBeforeAllOrders(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            for (int sequence = 1; sequence <= 3; sequence++) {
+                client.submit(createPlace(sequence, "order-" + sequence));
+            }
+            awaitCondition().until(() -> cluster.getHost("b").getMarketMemory().usedBytes() > 0);
+            List<Operation> enrolment = List.of(new Operation.EnrolDevices(
+                    "far", List.of(new Device("new", "new", "far", DeviceKind.EV, 7000, 0))));
+
+            setMemoryUse(cluster, 90, MemoryState.MEMORY_LOW);
+            assertThat(client.applyOperations(FAR_SHARD, enrolment).getError()).contains("no memory for more devices");
+            client.submit(createPlace(4, "fourth"));
+            client.submit(createPlace(5, "fifth"));
+            setMemoryUse(cluster, 110, MemoryState.MEMORY_CRITICAL);
+            client.submit(createCancel(6, "fourth"));
+            client.submit(createPlace(7, "replacement"));
+            setMemoryUse(cluster, 10, MemoryState.MEMORY_OK);
+            client.submit(createPlace(8, "last"));
+
+            assertThat(client.applyOperations(FAR_SHARD, enrolment).getError()).isEmpty();
+            assertThat(client.listEvents(DEVICE_ID, 0, 100))
+                    .filteredOn(event -> event.getType() == EventType.REFUSED)
+                    .allMatch(event -> event.getRefusalReason() == RefusalReason.MEMORY_FULL)
+                    .map(DecodedEvent::getOrderId)
+                    .containsExactly("fifth", "replacement");
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    private static void setMemoryUse(ShardCluster cluster, int percent, MemoryState expectedState) {
+        ShardHost host = cluster.getHost("b");
+        awaitCondition().during(Duration.ofMillis(1200)).until(() -> {
+            host.setMemoryLimitBytes(host.getMarketMemory().usedBytes() * 100 / percent);
+            return ShardCluster.NODE_IDS.stream()
+                    .allMatch(nodeId ->
+                            cluster.getHost(nodeId).requireReplica(FAR_SHARD).getMemoryState() == expectedState);
+        });
     }
 
     private static void setFreeDisk(ShardCluster cluster, int percent, DiskState expectedState) {

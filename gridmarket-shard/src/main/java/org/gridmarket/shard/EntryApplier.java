@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.HistoryEpochs;
@@ -164,6 +165,12 @@ public final class EntryApplier {
         }
         long commandStartNanos = System.nanoTime();
         markets.setDiskFull(entry.getDiskFull());
+        markets.setMemoryPressure(
+                switch (entry.getMemoryState()) {
+                    case MEMORY_OK -> MemoryPressure.NONE;
+                    case MEMORY_LOW -> MemoryPressure.HIGH;
+                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
+                });
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;

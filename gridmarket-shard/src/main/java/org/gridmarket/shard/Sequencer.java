@@ -13,6 +13,7 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
@@ -78,6 +79,10 @@ final class Sequencer {
         }
 
         Rounds getRounds();
+
+        default MemoryState getMemoryState() {
+            return MemoryState.MEMORY_OK;
+        }
 
         default DiskState getDiskState() {
             return DiskState.DISK_OK;
@@ -270,6 +275,7 @@ final class Sequencer {
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
                 .setRulesVersion(environment.getRulesVersion())
                 .setDiskFull(environment.getDiskState() != DiskState.DISK_OK)
+                .setMemoryState(environment.getMemoryState())
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(toStampMillis(nowNanos))
                 .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));

@@ -1,5 +1,6 @@
 package org.gridmarket.shard;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -54,6 +55,7 @@ public final class ShardHost implements AutoCloseable {
     private final ScheduledExecutorService compressionScheduler = new ScheduledThreadPoolExecutor(
             1, new DefaultThreadFactory("history-compression", true, Thread.MIN_PRIORITY));
     private final double clockSpeed;
+    private volatile long memoryLimitBytes = MarketMemory.computeLimitBytes();
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
 
     /** Creates a host with replaceable machine clocks, disk space and rules version, and an observer of every replica's entries. */
@@ -198,6 +200,16 @@ public final class ShardHost implements AutoCloseable {
         return disks.getSpace();
     }
 
+    public MarketMemory getMarketMemory() {
+        return new MarketMemory(
+                listReplicas().stream().mapToLong(ShardReplica::getMemoryBytes).sum(), memoryLimitBytes);
+    }
+
+    @VisibleForTesting
+    void setMemoryLimitBytes(long limitBytes) {
+        memoryLimitBytes = limitBytes;
+    }
+
     private void sampleCpu() {
         long nowNanos = System.nanoTime();
         node.cpu().takeSample(nowNanos);
@@ -208,9 +220,11 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private void updateDiskStates() {
-        disks.takeSample();
+        disks.takeSample(getMarketMemory().getState());
         for (ShardReplica replica : listReplicas()) {
-            replica.setDiskState(disks.getQuorumState(node.routing().getReplicaNodeIds(replica.getShardId())));
+            List<String> nodeIds = node.routing().getReplicaNodeIds(replica.getShardId());
+            replica.setDiskState(disks.getQuorumState(nodeIds));
+            replica.setMemoryState(disks.getWorstMemoryState(nodeIds));
         }
     }
 
@@ -235,6 +249,8 @@ public final class ShardHost implements AutoCloseable {
                 .setShardId(replica.getShardId())
                 .setHashes(replica.createHashReport())
                 .setDiskState(getDiskSpace().getState())
+                .setMemoryState(getMarketMemory().getState())
+                .setLeaderMemoryBytes(replica.findLeader() == null ? 0 : replica.getMemoryBytes())
                 .build();
         listPeerIds(replica).forEach(nodeId -> send(nodeId, report));
     }
@@ -279,7 +295,10 @@ public final class ShardHost implements AutoCloseable {
             return;
         }
         if (message.hasHashes()) {
-            disks.recordState(senderId, message.getDiskState());
+            disks.recordState(senderId, message.getDiskState(), message.getMemoryState());
+            if (message.getLeaderMemoryBytes() > 0) {
+                replica.setLeaderMemoryBytes(message.getLeaderMemoryBytes());
+            }
             replica.compareHashes(senderId, message.getHashes());
         } else if (message.hasMessages()) {
             receiveMarketMessages(senderId, replica, message);

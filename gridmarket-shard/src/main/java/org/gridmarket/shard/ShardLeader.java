@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
@@ -169,6 +170,11 @@ public final class ShardLeader {
         @Override
         public int getRulesVersion() {
             return node.rulesVersion();
+        }
+
+        @Override
+        public MemoryState getMemoryState() {
+            return replica.getMemoryState();
         }
 
         @Override

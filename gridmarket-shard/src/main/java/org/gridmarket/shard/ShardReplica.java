@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
@@ -61,6 +62,8 @@ public final class ShardReplica {
     private volatile boolean diverged;
     private volatile boolean paused;
     private volatile DiskState diskState = DiskState.DISK_OK;
+    private volatile MemoryState memoryState = MemoryState.MEMORY_OK;
+    private volatile long leaderMemoryBytes;
 
     ShardReplica(int shardId, ShardDirectory directory, NodeContext node) {
         this.shardId = shardId;
@@ -106,6 +109,29 @@ public final class ShardReplica {
     /** Returns the state of the fullest disk that a commit needs. */
     public DiskState getDiskState() {
         return diskState;
+    }
+
+    /** Returns the state of the fullest heap among the shard's nodes. */
+    public MemoryState getMemoryState() {
+        return memoryState;
+    }
+
+    void setMemoryState(MemoryState newState) {
+        if (newState != memoryState) {
+            LOGGER.warn("The memory state of shard {} changes from {} to {}", shardId, memoryState, newState);
+        }
+        memoryState = newState;
+    }
+
+    /** Returns the markets' memory once this replica has caught up. Until then a standby holds far less. */
+    long getMemoryBytes() {
+        ShardState currentState = state;
+        long ownBytes = currentState == null ? 0 : currentState.getMemoryBytes();
+        return findLeader() != null ? ownBytes : Math.max(ownBytes, leaderMemoryBytes);
+    }
+
+    void setLeaderMemoryBytes(long bytes) {
+        leaderMemoryBytes = bytes;
     }
 
     void setDiskState(DiskState newState) {

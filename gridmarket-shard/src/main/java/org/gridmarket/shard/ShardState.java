@@ -1,6 +1,7 @@
 package org.gridmarket.shard;
 
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.gridmarket.core.config.MarketParameters;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A live replica's markets and history, from one restore to the next. It is thread-safe. */
 public final class ShardState {
+    private static final long ESTIMATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Taken once per entry or query. It is fair, so neither a backlog of entries nor of queries starves the other. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -30,6 +33,8 @@ public final class ShardState {
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
+    private volatile long memoryBytes;
+    private long nextEstimateNanos;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
@@ -39,6 +44,17 @@ public final class ShardState {
         this.history = history;
         this.compressor = new SegmentCompressor(history);
         this.deviceHistory = new DeviceHistory(history, this::getEpochs);
+        estimateMemory(applier);
+    }
+
+    /** Returns the markets' estimated memory, as of the last second. It takes no lock. */
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    private void estimateMemory(EntryApplier current) {
+        memoryBytes = current.getView().queries().estimateMemoryBytes();
+        nextEstimateNanos = System.nanoTime() + ESTIMATE_INTERVAL_NANOS;
     }
 
     public HandoffProgress getHandoffProgress() {
@@ -112,6 +128,9 @@ public final class ShardState {
             history.append(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
+            }
+            if (System.nanoTime() - nextEstimateNanos > 0) {
+                estimateMemory(current);
             }
             applier = current;
             return outcome;

@@ -31,7 +31,9 @@ final class StatusTable {
                     node.getMember().getId(),
                     MemberAddresses.formatGrpcAddress(node.getMember()),
                     formatFreeSpace(node),
-                    describeNode(node, status.getControlVersion()) + describeDiskState(node));
+                    describeNode(node, status.getControlVersion())
+                            + describeDiskState(node)
+                            + describeMemoryState(node));
         }
         for (MoveStatus move : status.getRunningMovesList()) {
             output.printf(
@@ -99,5 +101,13 @@ final class StatusTable {
             return "up, at control version " + node.getControlVersion();
         }
         return node.getReplicasCount() == 0 ? "up, spare" : "up";
+    }
+
+    private static String describeMemoryState(NodeStatus node) {
+        return switch (node.getMemoryState()) {
+            case MEMORY_LOW -> "; memory nearly full: its shards refuse enrolment, and limit each device's orders";
+            case MEMORY_CRITICAL -> "; memory full: its shards refuse new orders";
+            default -> "";
+        };
     }
 }

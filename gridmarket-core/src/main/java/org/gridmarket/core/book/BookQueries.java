@@ -163,4 +163,11 @@ public final class BookQueries {
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
         book.ledger.forEachRow(fromMillis, toMillis, consumer);
     }
+
+    /** Returns the memory of the orders and the closed slots. */
+    public long estimateBookBytes() {
+        return orders.getAllocatedBytes()
+                + book.unsettledIds.estimateMemoryBytes()
+                + book.ledger.computeClosedSlotBytes();
+    }
 }

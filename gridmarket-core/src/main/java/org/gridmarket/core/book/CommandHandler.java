@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
@@ -86,8 +87,14 @@ final class CommandHandler {
         if (terms.deadlineMillis() <= book.horizon.getClock().getMarketMillis()) {
             return RefusalReason.DEADLINE_PASSED;
         }
+        MemoryPressure pressure = book.horizon.getRules().getMemoryPressure();
         if (command.action() == Action.AMEND) {
-            return terms.side() == orders.getSide(order) ? null : RefusalReason.SIDE_CHANGED;
+            if (terms.side() != orders.getSide(order)) {
+                return RefusalReason.SIDE_CHANGED;
+            }
+            return pressure == MemoryPressure.CRITICAL && terms.energyWh() > orders.getEnergyWh(order)
+                    ? RefusalReason.MEMORY_FULL
+                    : null;
         }
         if (order != OrderTable.NONE
                 || book.unsettledIds.isUnsettled(device, command.orderId(), book.horizon.getStartSecond(0))) {
@@ -97,6 +104,9 @@ final class CommandHandler {
             return RefusalReason.DIRECTION_UNSUPPORTED;
         }
         int orderCount = orders.countOfDevice(device);
+        if (orderCount >= pressure.getMaxOrdersPerDevice()) {
+            return RefusalReason.MEMORY_FULL;
+        }
         return orderCount < book.horizon.getRules().get(Parameter.MAX_ORDERS_PER_DEVICE)
                 ? null
                 : RefusalReason.TOO_MANY_ORDERS;

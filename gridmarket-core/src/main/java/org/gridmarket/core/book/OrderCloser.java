@@ -78,8 +78,12 @@ final class OrderCloser {
         }
     }
 
-    /** Ends the orders whose deadline is at or before {@code second}. */
+    /** Ends the orders whose deadline is at or before {@code second}, and frees the memory of those that ended earlier. */
     void expireOrders(long second) {
+        if (orders.isMostlyFree()) {
+            book.excludeFromCache(OrderTable.NONE);
+            orders.trimCapacity();
+        }
         if (second < nextExpirySecond) {
             return;
         }

@@ -9,6 +9,7 @@ import org.gridmarket.core.state.Codec;
 public final class Rules {
     private MarketParameters parameters = MarketParameters.DEFAULTS;
     private boolean diskFull;
+    private MemoryPressure memoryPressure = MemoryPressure.NONE;
 
     public int get(Parameter parameter) {
         return parameters.get(parameter);
@@ -39,5 +40,13 @@ public final class Rules {
                         entry -> Map.entry(codec.transfer(entry.getKey()), codec.transfer((long) entry.getValue())))
                 .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
         parameters = MarketParameters.fromStoredValues(values);
+    }
+
+    public MemoryPressure getMemoryPressure() {
+        return memoryPressure;
+    }
+
+    public void setMemoryPressure(MemoryPressure memoryPressure) {
+        this.memoryPressure = memoryPressure;
     }
 }

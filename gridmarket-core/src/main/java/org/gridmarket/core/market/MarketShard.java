@@ -10,6 +10,7 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
@@ -120,6 +121,11 @@ public final class MarketShard {
     /** Sets whether the commands that follow may place no order. Like the clocks it is an input, but no snapshot stores it. */
     public void setDiskFull(boolean diskFull) {
         context.rules.setDiskFull(diskFull);
+    }
+
+    /** Applies to the following commands. It is an input, and no part of the state. */
+    public void setMemoryPressure(MemoryPressure pressure) {
+        context.rules.setMemoryPressure(pressure);
     }
 
     public CommandOutcome execute(Command command) {

@@ -73,6 +73,12 @@ public final class ShardQueries {
         return markets.getHomeIndex().findActiveFeederIds(homeIds);
     }
 
+    public long estimateMemoryBytes() {
+        return Arrays.stream(markets.listParentsFirst())
+                .mapToLong(market -> MemoryModel.estimateBytes(getParameters(), market))
+                .sum();
+    }
+
     public long getQuoteVersion() {
         return context.clock.getQuoteVersion();
     }

@@ -173,4 +173,11 @@ public final class DeviceTable {
     public int prefetch() {
         return devices.prefetch();
     }
+
+    public long getAllocatedBytes() {
+        return devices.getAllocatedBytes()
+                + deviceIds.getAllocatedBytes()
+                + homes.getAllocatedBytes()
+                + homeIds.getAllocatedBytes();
+    }
 }

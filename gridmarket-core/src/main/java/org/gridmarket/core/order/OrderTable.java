@@ -66,6 +66,8 @@ public final class OrderTable {
 
     private static final int MIN_SCATTERED_COUNT = 8;
     private static final int ORDERS_PER_SCATTERED_ORDER = 4;
+    private static final int MAX_ROWS_PER_ORDER = 3;
+    private static final int MIN_TRIMMED_ROW_COUNT = 1024;
 
     private final Table orders = new Table(0, COLUMN_COUNT);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
@@ -132,6 +134,7 @@ public final class OrderTable {
 
     /** Makes the rows of siblings adjacent, and their schedules too, because a command reads them all. Free rows are dropped. */
     private void groupSiblingRows() {
+        boolean trimsCapacity = isMostlyFree();
         int[] oldRows = new int[liveCount];
         int count = 0;
         for (int order = 0; order < orders.getRowCount(); order++) {
@@ -146,8 +149,27 @@ public final class OrderTable {
             linkSiblings(order, orders.get(order, PREVIOUS) == NONE ? NONE : order - 1, order);
         }
         schedules.compact();
+        if (trimsCapacity) {
+            orders.trimCapacity();
+            ids.trimCapacity();
+            schedules.trimCapacity();
+        }
         firstFreeRow = NONE;
         scatteredCount = 0;
+    }
+
+    public long getAllocatedBytes() {
+        return orders.getAllocatedBytes() + ids.getAllocatedBytes() + schedules.getAllocatedBytes();
+    }
+
+    /** Returns whether the book was far larger than now. */
+    public boolean isMostlyFree() {
+        return orders.getRowCount() > MIN_TRIMMED_ROW_COUNT + MAX_ROWS_PER_ORDER * liveCount;
+    }
+
+    /** Frees the memory of a book that {@link #isMostlyFree}. It moves the orders to new rows. */
+    public void trimCapacity() {
+        groupSiblingRows();
     }
 
     public void remove(int order) {

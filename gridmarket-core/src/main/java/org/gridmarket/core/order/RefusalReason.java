@@ -17,5 +17,7 @@ public enum RefusalReason {
     TOO_MANY_ORDERS,
     DEVICE_REMOVED,
     /** The disks of the market's replicas are nearly full, so it takes no new order. */
-    DISK_FULL
+    DISK_FULL,
+    /** The shard's nodes have no memory for a further or larger order of the device. */
+    MEMORY_FULL
 }

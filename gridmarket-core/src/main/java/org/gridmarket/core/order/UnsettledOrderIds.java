@@ -11,6 +11,8 @@ import org.gridmarket.core.state.Codec;
  * each id's hash beside the device, so a collision can only refuse an order of that same device.
  */
 public final class UnsettledOrderIds {
+    private static final long ENTRY_BYTES = 24;
+
     /** The epoch second, unsigned, at which each id becomes free. */
     private final Long2IntOpenHashMap expiries = new Long2IntOpenHashMap(0);
 
@@ -37,5 +39,9 @@ public final class UnsettledOrderIds {
         for (long key : codec.transfer(keys)) {
             expiries.put(key, codec.transfer(expiries.get(key)));
         }
+    }
+
+    public long estimateMemoryBytes() {
+        return ENTRY_BYTES * expiries.size();
     }
 }

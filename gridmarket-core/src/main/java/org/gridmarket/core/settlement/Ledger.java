@@ -282,4 +282,10 @@ public final class Ledger {
             return pack(values);
         });
     }
+
+    public long computeClosedSlotBytes() {
+        return closedSlotsByDay.values().stream()
+                .mapToLong(bytes -> bytes.length)
+                .sum();
+    }
 }

@@ -100,4 +100,14 @@ public final class ArrayColumn {
         }
         codec.transferInts(arena, usedLength);
     }
+
+    public long getAllocatedBytes() {
+        return (long) Integer.BYTES * arena.length;
+    }
+
+    /** Frees the unused capacity. */
+    public void trimCapacity() {
+        compact();
+        arena = Arrays.copyOf(arena, usedLength);
+    }
 }

@@ -136,4 +136,13 @@ public final class Table implements RowStore {
         }
         codec.transferInts(cells, rowCount * columnCount);
     }
+
+    public long getAllocatedBytes() {
+        return (long) Integer.BYTES * cells.length;
+    }
+
+    /** Frees the unused capacity. */
+    public void trimCapacity() {
+        cells = Arrays.copyOf(cells, rowCount * columnCount);
+    }
 }

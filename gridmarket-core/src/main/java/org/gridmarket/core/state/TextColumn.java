@@ -88,4 +88,12 @@ public final class TextColumn {
     public void transfer(Codec codec) {
         overflow.transfer(codec);
     }
+
+    public long getAllocatedBytes() {
+        return overflow.getAllocatedBytes();
+    }
+
+    public void trimCapacity() {
+        overflow.trimCapacity();
+    }
 }

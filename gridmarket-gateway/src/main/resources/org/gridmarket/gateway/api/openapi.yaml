@@ -527,6 +527,7 @@ components:
         - too_many_orders
         - device_removed
         - disk_full
+        - memory_full
     NodeKind: {type: string, enum: [gsp, substation, feeder]}
     DeviceKind: {type: string, enum: [ev, heat_pump, battery, hot_water]}
     Error:

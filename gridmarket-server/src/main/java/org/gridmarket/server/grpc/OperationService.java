@@ -80,14 +80,16 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                         response -> ticket.setOrder(response.getIssuedOrder()).build());
     }
 
-    private static CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
+    private CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
             ShardLeader leader,
             ChangeTicket ticket,
             List<OperationProto.Operation> operations,
             EnrolmentGuard.Locations locations) {
         OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
+        MemoryAdmission admission = new MemoryAdmission(leader, host.getMarketMemory());
         for (OperationProto.Operation operation : operations) {
-            Optional<String> error = findDuplicate(leader, operation, locations);
+            Optional<String> error =
+                    findDuplicate(leader, operation, locations).or(() -> admission.findRefusal(operation));
             if (error.isPresent()) {
                 return offerBatch(leader, batch.build())
                         .thenApply(response -> response.getError().isEmpty()
