@@ -15,6 +15,8 @@ rm -rf source
 
 (cd "unpacked archive" && ls LICENSE docs/operations.md systemd/gridmarket.service && grep jraft-core THIRD-PARTY.txt)
 ln -s "unpacked archive/bin/gridmarket" gridmarket
-./gridmarket --version | grep '^gridmarket [0-9]'
+# The version heads the changelog, and no earlier release has it.
+version=$(./gridmarket --version | sed 's/^gridmarket //')
+[ "$(grep '^## ' "$project_directory/CHANGELOG.md" | grep -nF "## $version")" = "1:## $version" ]
 ./gridmarket demo --duration-seconds 5
 "$project_directory/distribution/check_grpc_example.sh" ./gridmarket "unpacked archive/examples"
