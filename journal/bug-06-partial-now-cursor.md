@@ -6,3 +6,5 @@
 - **Fix.** No cursor is issued until every shard has a position. HTTP answers 503 after 8 s, and the gateway stream leaves `event_cursor` empty. Until `awaitStart` completes, Java's `getCursor` returns a marker that is refused as expired, as are the partial cursors of the last release. A start time in the cursor was rejected, because a simulated clock can step back at a restart.
 - **Test.** `GridClientTest.refusesToResumeWithoutThePositionOfASilentShard` and `EventSelectionTest`. The first fails when partial cursors are issued.
 - **Cost.** An HTTP stream from `now` cannot open while a shard has no leader. One from a cursor still can.
+- **Second test.** An independent test of the fix found that the gateway stream then sent events without any cursor, so a client resumed from `now` and
+  lost events of healthy shards too. It now sends `incomplete`, which is refused. `GatewayStreamTest.refusesToResumeAFeedThatBeganWhileACellWasDown` failed without that.

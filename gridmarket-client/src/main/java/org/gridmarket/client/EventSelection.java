@@ -28,7 +28,7 @@ public record EventSelection(
     private static final String START_CURSOR = "start";
     private static final String NOW_CURSOR = "now";
     /** Stands for a subscription from the present that had no position for some shard. It cannot be resumed. */
-    static final String INCOMPLETE_CURSOR = "incomplete";
+    public static final String INCOMPLETE_CURSOR = "incomplete";
 
     /** Passes a subscription that still lacks positions to a gateway. It is never returned to a caller. */
     private static final String OPENING_CURSOR = "opening";

@@ -14,12 +14,22 @@ import org.gridmarket.gateway.http.Response;
 final class BatchResponseBody implements Response.StreamedBody {
     private static final int CHUNK_LENGTH = 64 << 10;
 
+    /** The heap of a decoded schedule change, with its encoding. */
+    private static final long BYTES_PER_CHANGE = 60;
+
     private final Queue<Supplier<Object>> results;
+    private final long changeCount;
     private String separator = "{\"results\":[";
 
     /** @param results one or more suppliers of a result's JSON value */
-    BatchResponseBody(List<Supplier<Object>> results) {
+    BatchResponseBody(List<Supplier<Object>> results, long changeCount) {
+        this.changeCount = changeCount;
         this.results = new ArrayDeque<>(results);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return BYTES_PER_CHANGE * changeCount;
     }
 
     @Override

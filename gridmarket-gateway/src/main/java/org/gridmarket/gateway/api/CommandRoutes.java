@@ -83,8 +83,10 @@ final class CommandRoutes {
     private static Response createBatchResponse(Collection<DeferredResult> results) {
         List<Supplier<Object>> values =
                 results.stream().map(DeferredResult::json).toList();
-        return results.stream().mapToLong(DeferredResult::changeCount).sum() > MAX_BUFFERED_CHANGES
-                ? Response.stream("application/json", new BatchResponseBody(values))
+        long changeCount =
+                results.stream().mapToLong(DeferredResult::changeCount).sum();
+        return changeCount > MAX_BUFFERED_CHANGES
+                ? Response.stream("application/json", new BatchResponseBody(values, changeCount))
                 : Response.deferredJson(() ->
                         Map.of("results", values.stream().map(Supplier::get).toList()));
     }

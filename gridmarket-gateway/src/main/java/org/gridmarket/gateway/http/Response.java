@@ -40,6 +40,11 @@ public record Response(int status, Map<String, String> headers, Body body) {
          */
         CompletableFuture<Optional<String>> readChunk(Executor worker);
 
+        /** Returns the memory that the body holds until it has been sent, apart from the present chunk. */
+        default long getRetainedBytes() {
+            return 0;
+        }
+
         /** Called once, however the response ends. */
         default void close() {}
     }

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandOutcomes;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.GridClient;
@@ -56,6 +57,8 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
             sender.requestNextMessage();
         } catch (InvalidInputException exception) {
             sender.fail(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
+        } catch (ClientException exception) {
+            sender.fail(exception.toStatus());
         } catch (StatusRuntimeException exception) {
             sender.fail(exception.getStatus());
         }

@@ -205,7 +205,8 @@ final class ResponseSender {
                     .setShardSilenceMillis(
                             Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {
-                builder.setEventCursor(Objects.requireNonNullElse(feed.formatCursor(), ""));
+                builder.setEventCursor(
+                        Objects.requireNonNullElse(feed.formatCursor(), EventSelection.INCOMPLETE_CURSOR));
             }
         });
         idealSendNanos = 0;

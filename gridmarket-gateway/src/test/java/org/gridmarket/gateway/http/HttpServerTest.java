@@ -335,6 +335,31 @@ class HttpServerTest {
     }
 
     @Test
+    void countsWhatAStreamedBodyRetainsButAdmitsOne() throws IOException {
+        router.add(
+                GET,
+                "/retaining",
+                request -> completedFuture(Response.stream("text/csv", new Response.StreamedBody() {
+                    @Override
+                    public CompletableFuture<Optional<String>> readChunk(Executor worker) {
+                        return pollUntilDisconnected(worker);
+                    }
+
+                    @Override
+                    public long getRetainedBytes() {
+                        return 1L << 30;
+                    }
+                })));
+        startServer(HttpLimits.DEFAULTS);
+        String request = "GET /retaining HTTP/1.1\r\n\r\n";
+        try (Socket first = send(request)) {
+            assertThat(first.getInputStream().readNBytes(12)).asString(UTF_8).endsWith("200");
+            assertThat(readStatus(request)).isEqualTo(503);
+            assertThat(post(100_000)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
     void refusesPlainHttpOffLoopback() {
         InetSocketAddress address = InetSocketAddress.createUnresolved("node.invalid", 0);
         assertThatThrownBy(() -> new HttpServer(

@@ -108,6 +108,29 @@ class GatewayStreamTest {
     }
 
     @Test
+    void refusesToResumeAFeedThatBeganWhileACellWasDown(@TempDir Path otherDirectory) throws Exception {
+        try (LocalCluster twoCells =
+                InProcessCluster.start(otherDirectory, 6, TestClusters.SCENARIO, TestClusters.CLOCK)) {
+            twoCells.stopNode("node-5");
+            twoCells.stopNode("node-6");
+            twoCells.stopNode("node-4");
+            String address = twoCells.getClusterFile().nodes().get(0).grpcAddress();
+            String token = twoCells.getClusterFile().operatorToken();
+            String cursor;
+            try (RawStream stream = new RawStream(address, token)) {
+                stream.send(GatewayRequest.newBuilder().setEventCursor("now"));
+                await().until(() -> !stream.cursor.isEmpty());
+                cursor = stream.cursor;
+            }
+
+            try (RawStream stream = new RawStream(address, token)) {
+                stream.send(GatewayRequest.newBuilder().setEventCursor(cursor));
+                assertThat(stream.status.join().getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+            }
+        }
+    }
+
+    @Test
     void badCursorEndsOnlyItsOwnStream() {
         try (RawStream good = new RawStream(0, enrolAggregator("c"));
                 RawStream bad = new RawStream(0, enrolAggregator("d"))) {
@@ -179,10 +202,13 @@ class GatewayStreamTest {
         private final ManagedChannel channel;
 
         RawStream(int nodeIndex, String token) {
+            this(cluster.getClusterFile().nodes().get(nodeIndex).grpcAddress(), token);
+        }
+
+        RawStream(String address, String token) {
             Metadata headers = new Metadata();
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
-            channel = ManagedChannelBuilder.forTarget(
-                            cluster.getClusterFile().nodes().get(nodeIndex).grpcAddress())
+            channel = ManagedChannelBuilder.forTarget(address)
                     .usePlaintext()
                     .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
                     .build();
