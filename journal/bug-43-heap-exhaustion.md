@@ -10,5 +10,6 @@
 - **Model.** `MemoryModel` is fitted to heap growth measured on an earlier build: 81 KB for a feeder and its link with 30-minute slots over 36 hours,
   and 379 KB with 5-minute slots over 72 hours. No test compares it with the heap.
 - **Tests.** `FullDiskTest.scarceMemoryRefusesEnrolmentAndLargeBooksBeforeAllOrders`, `ControlStateTest.aLoadThatExceedsANodesMemoryIsRefused` and `BookMemoryTest`.
+  Each failed with its part of the fix taken out.
 - **Not covered.** Fills of accepted orders, forecasts, and a move into a full cell. A token with very many devices can still reach the full limit with four orders each.
 - **Cost.** One pass over the markets each second. Clients see the new refusal reason `memory_full`.

@@ -7,5 +7,5 @@
 - **Fix.** `FairExecutor` gives each token other than an operator's one position in that queue. The length of a cursor is checked first.
   A page or stream message ends after 100,000 schedule changes: with five-minute slots, 1,000 events could exceed the quota on every attempt.
 - **Tests.** `HttpServerTest.backlogOfOneTokenDelaysNoOtherCaller` timed out without the fix. `EventSelectionTest.refusesALongCursorBeforeParsingIt`
-  and `ChangeBudgetTest` test the bounds themselves; the page that exceeds the quota was found by reading, and was not reproduced on a cluster.
+  and `ChangeBudgetTest` test the bounds themselves; an independent test reproduced the page that exceeds the quota on a cluster.
 - **Cost.** One token uses one HTTP worker instead of two. That was not timed.

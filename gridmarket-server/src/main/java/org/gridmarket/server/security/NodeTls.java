@@ -65,7 +65,10 @@ public final class NodeTls {
     /** Returns contexts in which both ends present a certificate of the cluster's authority. */
     public TransportConfig.Tls createPeerContexts() throws SSLException {
         return new TransportConfig.Tls(
-                startServerContext().clientAuth(ClientAuth.REQUIRE).build(),
+                startServerContext()
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols("TLSv1.3")
+                        .build(),
                 SslContextBuilder.forClient()
                         .keyManager(readPrivateKey(), readCertificates(certificateFile))
                         .trustManager(authorityCertificateFile.toFile())

@@ -7,6 +7,7 @@ import static org.gridmarket.server.launcher.TestClusters.createToken;
 import static org.gridmarket.server.launcher.TestClusters.placeOrder;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -263,6 +264,18 @@ class SecureClusterTest {
     private static long addFeeder(AddFeederRequest request) {
         return Futures.await(operator.callAnyNode(ControlGrpc.getAddFeederMethod(), request))
                 .getControlVersion();
+    }
+
+    @Test
+    void peerListenerEnablesOnlyTls13() throws IOException {
+        NodeTls tls = new ClusterDirectory(directory).readBundles().get(0).findTls();
+
+        assertThat(tls.createPeerContexts()
+                        .serverContext()
+                        .newEngine(ByteBufAllocator.DEFAULT)
+                        .getEnabledProtocols())
+                .contains("TLSv1.3")
+                .doesNotContain("TLSv1.2");
     }
 
     private static ByteString requestStatus(NodeBundle target, NodeTls tls) throws IOException {
