@@ -1,0 +1,100 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
+
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.ServiceLevel;
+import org.junit.jupiter.api.Test;
+
+/** Which fills are firm where base load, sells or ended fills change the flow under a limit. */
+class FirmFlowTest {
+    @Test
+    @ExpectedFailure
+    void buyerIsCurtailedWithTheSellerThatCoversBaseLoad() {
+        TestGrid grid = createOverloadedTree();
+        grid.place("a", sell(3500));
+        grid.place("c", buy(3500));
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 100_000, 4000);
+        grid.runTicks(60);
+
+        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(-4000);
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(1000);
+    }
+
+    @Test
+    @ExpectedFailure
+    void buyWaitsUntilReliefCoversAnAncestorsBaseLoad() {
+        TestGrid grid = createOverloadedTree();
+        grid.place("a", buy(3500));
+
+        grid.place("b", sell(1000));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure
+    void deratingBelowBaseLoadCurtailsBuys() {
+        TestGrid grid = GridBuilder.describeFeeder(20_000).build();
+        setBaseLoad(grid, "feeder", 8000);
+        grid.runPriceRounds();
+        grid.place("a", sell(3500));
+        grid.place("b", buy(3500));
+
+        grid.setLimits("feeder", 5000, 20_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(-3000);
+    }
+
+    @Test
+    @ExpectedFailure
+    void bronzeBesideASellerIsCurtailedBeforeGold() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 300_000, 100_000).build();
+        grid.place("d", sell(3500));
+        grid.place("a", buy(3500).withLevel(ServiceLevel.GOLD));
+        grid.place("c", buy(3500).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 3000, 300_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+        assertThat(grid.sumEnergyWh("c")).isEqualTo(1500);
+    }
+
+    @Test
+    @ExpectedFailure
+    void endedFillReturnsItsHeadroom() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        grid.enrolDevice(new Device("fixed", "home", "feeder", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.place("fixed", buy(99).withSlots(0, 0));
+        grid.place("a", buy(3500).withPower(7000).withSlots(0, 0));
+
+        grid.advanceTo(toSlotMillis(0) + 15 * MINUTE_MILLIS);
+
+        assertThat(grid.getFlowWatts("feeder", 0)).isEqualTo(7000);
+    }
+
+    /** Returns a 10 kW substation with 13 kW of base load. */
+    private static TestGrid createOverloadedTree() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 10_000, 100_000)
+                .assignShards(4)
+                .build();
+        setBaseLoad(grid, "substation", 13_000);
+        grid.runPriceRounds();
+        return grid;
+    }
+}
