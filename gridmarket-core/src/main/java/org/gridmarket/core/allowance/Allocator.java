@@ -35,6 +35,9 @@ public interface Allocator {
     /** Returns what the market has promised in {@code row}: its position, or its children's allowances. */
     long getExposure(int row);
 
+    /** Returns whether the subtree has no fill in {@code row}, and can make none while the row is overloaded. */
+    boolean isDrained(int row);
+
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 

@@ -25,6 +25,9 @@ public final class Boundary {
         void onPriceChange(int slot, int oldPrice, int newPrice);
     }
 
+    /** The {@link Summary#DRAINED_VERSION} of a row that may still have fills. */
+    private static final int NOT_DRAINED = -1;
+
     private final Horizon horizon;
     private final Table rows;
     private final Capacity capacity;
@@ -134,6 +137,27 @@ public final class Boundary {
         return (rows.get(row, Row.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
+    /** Returns whether relief does not cover an ancestor's negative capacity in {@code row}. */
+    public boolean isAncestorOverloaded(int row) {
+        return (rows.get(row, Row.TERMS) & Signal.OVERLOADED) != 0;
+    }
+
+    /** Returns whether an overloaded ancestor has ordered the curtailment of every fill in {@code row}. */
+    public boolean mustCurtailAll(int row) {
+        return (rows.get(row, Row.TERMS) & Signal.CURTAIL_ALL) != 0;
+    }
+
+    /** Returns whether base load may overload this market, at {@code exposure}, or an ancestor. Then no fill may rise. */
+    public boolean isOverloaded(int row, long exposure) {
+        return isAncestorOverloaded(row) || !capacity.isKnown(row) || capacity.getWatts(row) < Math.min(0, exposure);
+    }
+
+    /** Tells an overloaded ancestor whether {@code row} is {@linkplain Allocator#isDrained drained}. */
+    public void reportDrained(int row, boolean drained) {
+        link.setOutgoing(
+                row, Summary.DRAINED_VERSION, drained ? link.getIncoming(row, Signal.STOP_VERSION) : NOT_DRAINED);
+    }
+
     /** Returns whether sold and queued power exceed the limit of an ancestor. */
     public boolean isAncestorBinding(int row) {
         return getRentLevel(row) == Summary.RENT_LEVEL_COUNT - 1;
@@ -155,32 +179,48 @@ public final class Boundary {
         return Math.min(rows.get(row, Row.GRANTED_LIMIT), rows.get(row, Row.CAPACITY));
     }
 
-    /** Returns the exposure that is safe. Only a curtailment in the other direction may use it above the trading limit. */
+    /** Returns the exposure that is safe with fills in {@code row}, whatever the target. */
     public long getSafeLimit(int row) {
-        if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
-            return -Limits.MAX_FLEXIBLE_WATTS;
+        return capByAllowance(row, capacity.getWatts(row));
+    }
+
+    /**
+     * Returns the exposure up to which a curtailment in the other direction may remove relief. Relief must cover a confirmed
+     * negative capacity unless the row is {@linkplain Allocator#isDrained drained}.
+     */
+    public long getTurnLimit(int row, boolean drained) {
+        long watts = capacity.getWatts(row);
+        if (watts < 0) {
+            watts = drained ? 0 : IntegerMath.clamp(capacity.getConfirmedWatts(row), watts, 0);
         }
-        return Math.min(getAllowance(row), Math.max(0, capacity.getWatts(row)));
+        return capByAllowance(row, watts);
     }
 
-    /** Returns the safe limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
-    public long getDeadlockLimit(int row) {
+    /** Returns the turn limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
+    public long getDeadlockLimit(int row, boolean drained, long reliefWatts) {
+        long turnLimit = getTurnLimit(row, drained);
         return recoveryPhase == RecoveryPhase.NONE
-                ? Math.max(getSafeLimit(row), Math.min(getAllowance(row), capacity.getRetainedWatts(row)))
-                : getSafeLimit(row);
+                ? Math.max(turnLimit, capByAllowance(row, capacity.getRetainedWatts(row, reliefWatts)))
+                : turnLimit;
     }
 
-    /** Returns the flow above which the market must curtail now, which is never negative. */
+    private long capByAllowance(int row, long watts) {
+        return recoveryPhase == RecoveryPhase.SYNCHRONIZING
+                ? -Limits.MAX_FLEXIBLE_WATTS
+                : Math.min(getAllowance(row), watts);
+    }
+
+    /** Returns the flow above which the market must curtail now. A negative one applies until the row has no fill. */
     public long getCurtailmentLimit(int row) {
         if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
             return Long.MAX_VALUE;
         }
         long ownLimit = capacity.isCurtailmentDue() ? capacity.getWatts(row) : Long.MAX_VALUE;
         if (recoveryPhase == RecoveryPhase.RECONCILING) {
-            ownLimit = getSafeLimit(row);
+            ownLimit = Math.min(Math.max(0, getAllowance(row)), capacity.getWatts(row));
         }
         boolean mandatory = (rows.get(row, Row.TERMS) & Signal.MANDATORY) != 0;
-        return Math.max(0, mandatory ? Math.min(ownLimit, getTarget(row)) : ownLimit);
+        return mandatory ? Math.min(ownLimit, Math.max(0, getTarget(row))) : ownLimit;
     }
 
     /** Returns the demand above which this market, and not an ancestor, is the constraint. */
@@ -202,7 +242,9 @@ public final class Boundary {
             return false;
         }
         int target = getTarget(row);
-        if (isRoot() || (column == Summary.FLOOR && target <= Math.max(watts, reportedWatts))) {
+        if (isRoot()
+                || isAncestorOverloaded(row)
+                || (column == Summary.FLOOR && target <= Math.max(watts, reportedWatts))) {
             // The parent is recalling all it can, and may go on to curtail by this figure.
             return true;
         }
@@ -295,7 +337,8 @@ public final class Boundary {
         rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
 
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
-        boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row);
+        boolean suspended =
+                recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row) || isAncestorOverloaded(row);
         rows.set(
                 row,
                 Row.GRANTED_LIMIT,

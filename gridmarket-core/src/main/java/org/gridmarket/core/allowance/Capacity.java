@@ -94,8 +94,20 @@ public final class Capacity {
     /**
      * Returns up to one curtailment step of the capacity that {@code row} has without the changes that this market has yet
      * to confirm. Otherwise a change could remove the headroom that its own curtailments need.
+     *
+     * @param reliefWatts the flow in {@code row} that negative capacities in the opposite row need, on top of that step
      */
-    public int getRetainedWatts(int row) {
+    public long getRetainedWatts(int row, long reliefWatts) {
+        return Math.min(getConfirmedWatts(row), CURTAILMENT_STEP_WATTS + reliefWatts);
+    }
+
+    /** Returns whether {@code row} has a capacity. A slot that enters the horizon has none until the next review. */
+    boolean isKnown(int row) {
+        return row < confirmedRowCount;
+    }
+
+    /** Returns the capacity that {@code row} has without the changes that this market has yet to confirm. */
+    public int getConfirmedWatts(int row) {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
         long watts = confirmedLimits.getLong(row, 0)
@@ -103,7 +115,12 @@ public final class Capacity {
                 - getBaseWatts(row)
                 + ownForecast.getPendingWatts(millis, direction)
                 + childrenForecast.getPendingWatts(millis, direction);
-        return row < confirmedRowCount ? (int) IntegerMath.clamp(watts, 0, CURTAILMENT_STEP_WATTS) : 0;
+        return isKnown(row) ? clampCapacity(watts) : 0;
+    }
+
+    /** The lower bound is one that no relief reaches, so a clamped capacity never counts as covered. */
+    private static int clampCapacity(long watts) {
+        return (int) IntegerMath.clamp(watts, -Limits.MAX_FLEXIBLE_WATTS - 1L, Limits.MAX_FLEXIBLE_WATTS);
     }
 
     /** Returns the lowest limit over what remains of the row's slot. */
@@ -218,8 +235,7 @@ public final class Capacity {
             if (row >= confirmedRowCount || highestWatts > confirmedLimits.getLong(row, 0)) {
                 confirmedLimits.setLong(row, 0, highestWatts);
             }
-            long headroom = limitWatts - marginWatts - getBaseWatts(row);
-            int newWatts = (int) IntegerMath.clamp(headroom, -Limits.MAX_FLEXIBLE_WATTS, Limits.MAX_FLEXIBLE_WATTS);
+            int newWatts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
                 rows.set(row, Row.CAPACITY, newWatts);
@@ -234,7 +250,9 @@ public final class Capacity {
     private void updateRetaining() {
         retaining = false;
         for (int row = 0; row < horizon.getRowCount() && !retaining; row++) {
-            retaining = getWatts(row) < CURTAILMENT_STEP_WATTS && getRetainedWatts(row) > Math.max(0, getWatts(row));
+            long reliefWatts = Math.max(0, -getWatts(Horizon.toOppositeRow(row)));
+            retaining = getWatts(row) < CURTAILMENT_STEP_WATTS + reliefWatts
+                    && getRetainedWatts(row, reliefWatts) > getWatts(row);
         }
     }
 
@@ -257,11 +275,16 @@ public final class Capacity {
         return dailyWh[direction.getIndex()];
     }
 
-    /** Returns the most by which {@code exposure} exceeds the capacity of a row that can still change. */
-    public long computeExcessWatts(IntToLongFunction exposure) {
+    /** Makes the next tick compare every row with its capacity, as after a fall. */
+    public void requestCheck() {
+        checkDue = true;
+    }
+
+    /** Returns the highest {@code rowExcess} of the rows that can still change, or 0. */
+    public long computeExcessWatts(IntToLongFunction rowExcess) {
         long excessWatts = 0;
         for (int row = horizon.getFirstTradingRow(); (checkDue || retaining) && row < horizon.getRowCount(); row++) {
-            excessWatts = Math.max(excessWatts, exposure.applyAsLong(row) - Math.max(0, getWatts(row)));
+            excessWatts = Math.max(excessWatts, rowExcess.applyAsLong(row));
         }
         return excessWatts;
     }
@@ -272,8 +295,8 @@ public final class Capacity {
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
      * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
      */
-    public boolean confirmChanges(IntToLongFunction exposure, long ancestorsReservedVersion, boolean hasExcessBelow) {
-        boolean exceeded = computeExcessWatts(exposure) > 0;
+    public boolean confirmChanges(IntToLongFunction rowExcess, long ancestorsReservedVersion, boolean hasExcessBelow) {
+        boolean exceeded = computeExcessWatts(rowExcess) > 0;
         checkDue &= exceeded;
         long nowMillis = horizon.getClock().getRealMillis();
         excessSinceMillis = exceeded ? Math.min(excessSinceMillis, nowMillis) : NO_EXCESS;

@@ -83,10 +83,7 @@ public final class Link {
         this.peerId = peerId;
         this.horizon = horizon;
         this.toParent = toParent;
-        // Packing halves a market's memory but doubles a parent's reading time; see journal/wide-parents.md.
-        RowStore summaries = horizon.getSlotSeconds() <= MAX_PACKED_SLOT_SECONDS
-                ? new PackedTable(horizon.getRowCount(), Summary.COLUMN_COUNT, Horizon.ROWS_PER_SLOT)
-                : new Table(horizon.getRowCount(), Summary.COLUMN_COUNT);
+        RowStore summaries = createSummaryStore(horizon, Summary.COLUMN_COUNT);
         RowStore signals = new Table(horizon.getRowCount(), Signal.COLUMN_COUNT);
         outgoing = toParent ? summaries : signals;
         incoming = toParent ? signals : summaries;
@@ -94,6 +91,13 @@ public final class Link {
         incomingHeader = new long[toParent ? Signal.Header.LENGTH : Summary.Header.LENGTH];
         changeVersions = new Table(horizon.getRowCount(), 2);
         recovery = new LinkRecovery(outgoing, incoming, toParent);
+    }
+
+    /** Packing halves a market's memory but doubles a parent's reading time; see journal/wide-parents.md. */
+    private static RowStore createSummaryStore(Horizon horizon, int columnCount) {
+        return horizon.getSlotSeconds() <= MAX_PACKED_SLOT_SECONDS
+                ? new PackedTable(horizon.getRowCount(), columnCount, Horizon.ROWS_PER_SLOT)
+                : new Table(horizon.getRowCount(), columnCount);
     }
 
     static Link createToParent(String parentId, Horizon horizon) {
@@ -165,6 +169,11 @@ public final class Link {
             outgoing.copyRowFrom(row, values, 0);
             markRowChanged(row);
         }
+    }
+
+    /** Sets a cell to the version of the next update, which no sent update has had, even before a recovery. */
+    public void stampOutgoing(int row, int column) {
+        setOutgoing(row, column, (int) (sentVersion + 1));
     }
 
     public void addOutgoingLong(int row, int column, long increment) {
@@ -453,9 +462,31 @@ public final class Link {
         markChanged();
     }
 
+    /** Before format version 3, summaries and signals have fewer columns. */
+    private void transferRows(RowStore rows, boolean isSummary, Codec codec) {
+        if (codec.getVersion() > 2) {
+            rows.transfer(codec);
+            return;
+        }
+        RowStore storedRows = isSummary
+                ? createSummaryStore(horizon, Summary.VERSION_2_COLUMN_COUNT)
+                : new Table(horizon.getRowCount(), Signal.VERSION_2_COLUMN_COUNT);
+        storedRows.transfer(codec);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            int[] values = new int[rows.getColumnCount()];
+            for (int column = 0; column < storedRows.getColumnCount(); column++) {
+                int shift = isSummary && column >= Summary.VERSION_2_RELEASED
+                        ? Summary.RELEASED - Summary.VERSION_2_RELEASED
+                        : 0;
+                values[column + shift] = storedRows.get(row, column);
+            }
+            rows.copyRowFrom(row, values, 0);
+        }
+    }
+
     public void transfer(Codec codec) {
-        outgoing.transfer(codec);
-        incoming.transfer(codec);
+        transferRows(outgoing, toParent, codec);
+        transferRows(incoming, !toParent, codec);
         changeVersions.transfer(codec);
         codec.transferBits(changedRows);
         // A summary's header is shorter in format version 1.

@@ -11,13 +11,23 @@ public final class Signal {
     /** The result of {@link #packTerms}, with the flags below. It is 0 until the slot opens. */
     public static final int TERMS = 3;
 
-    static final int COLUMN_COUNT = 4;
+    /** Identifies the last time that {@link #OVERLOADED} stopped the child's sales, or is 0 if it has never allowed any. */
+    public static final int STOP_VERSION = 4;
+
+    static final int VERSION_2_COLUMN_COUNT = 4;
+    static final int COLUMN_COUNT = 5;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
 
     /** The flag in {@link #TERMS} that stops all sales and curtails part-slot fills, because an ancestor is deadlocked. */
     public static final int DEADLOCKED = 4;
+
+    /** The flag in {@link #TERMS} that stops all sales, because relief does not cover an ancestor's negative capacity. */
+    public static final int OVERLOADED = 8;
+
+    /** The flag in {@link #TERMS} that adds to {@link #OVERLOADED} the order to curtail every fill in the row. */
+    public static final int CURTAIL_ALL = 1 << 12;
 
     private static final int OPEN = 1;
 

@@ -42,10 +42,18 @@ public final class Summary {
     /** The number of markets in the subtree at which the slot's curtailments wait for each other. */
     public static final int DEADLOCK_COUNT = POSITION + 1;
 
-    /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = DEADLOCK_COUNT + 1;
+    /** The opposite flow that the subtree must keep for confirmed negative capacities of parents until the row is drained. */
+    public static final int REQUIRED_RELIEF = DEADLOCK_COUNT + 1;
 
-    static final int COLUMN_COUNT = RELEASED + 2;
+    /** The total allowance that the child has returned, a long. */
+    public static final int RELEASED = REQUIRED_RELIEF + 1;
+
+    /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
+    public static final int DRAINED_VERSION = RELEASED + 2;
+
+    static final int VERSION_2_RELEASED = DEADLOCK_COUNT + 1;
+    static final int VERSION_2_COLUMN_COUNT = VERSION_2_RELEASED + 2;
+    static final int COLUMN_COUNT = DRAINED_VERSION + 1;
 
     private Summary() {}
 

@@ -13,10 +13,12 @@ import java.util.Set;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.FillKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums schedule changes up the network and checks the flow through every node against its limits.
+ * Sums schedule changes up the network and checks the flow through every node against its limits. Base load
+ * alone may exceed a limit, but then no fill below the node may flow in that direction.
  *
  * <p>{@link #finish} checks every instant of the final schedule, and accepts the shards' events in any interleaving.
  * {@link #checkCommit} also finds an overload that was later undone, but needs them in causal order. It is not
@@ -64,7 +66,11 @@ public final class FlowAudit {
         /** The change in flow at each instant strictly inside the slot. */
         final Long2LongOpenHashMap stepWatts = new Long2LongOpenHashMap(0);
 
+        /** The part of each step that belongs to buy orders. */
+        final Long2LongOpenHashMap stepBoughtWatts = new Long2LongOpenHashMap(0);
+
         long lastInstantWatts;
+        long lastInstantBoughtWatts;
         boolean unchecked;
 
         SlotFlow(Node node, long startMillis, @Nullable SlotFlow parent) {
@@ -126,14 +132,21 @@ public final class FlowAudit {
         for (int index = 0; index < event.getChangeCount(); index++) {
             addChange(
                     event.getFeederId(),
+                    event.getChangeKind(index),
                     event.getChangeStartMillis(index),
                     event.getChangeEndMillis(index),
                     event.getChangePowerWatts(index));
         }
     }
 
-    /** Receives one schedule change, for a caller that no longer has its event. */
+    /** Receives net power as one fill, for a caller that has summed the buys and sells of a feeder. */
     public void addChange(String feederId, long startMillis, long endMillis, long powerWatts) {
+        addChange(feederId, FillKind.FILL, startMillis, endMillis, powerWatts);
+    }
+
+    /** Receives one schedule change, for a caller that no longer has its event. */
+    public void addChange(String feederId, FillKind kind, long startMillis, long endMillis, long powerWatts) {
+        long boughtWatts = (kind == FillKind.FILL) == (powerWatts > 0) ? powerWatts : 0;
         long slotStartMillis = startMillis - startMillis % slotMillis;
         long slotEndMillis = slotStartMillis + slotMillis;
         if (endMillis > slotEndMillis || slotStartMillis < closedBeforeMillis) {
@@ -146,11 +159,14 @@ public final class FlowAudit {
         for (SlotFlow flow = getNode(feederId).getFlow(slotStartMillis); flow != null; flow = flow.parent) {
             if (startMillis > slotStartMillis) {
                 flow.stepWatts.addTo(startMillis, powerWatts);
+                flow.stepBoughtWatts.addTo(startMillis, boughtWatts);
             }
             if (endMillis < slotEndMillis) {
                 flow.stepWatts.addTo(endMillis, -powerWatts);
+                flow.stepBoughtWatts.addTo(endMillis, -boughtWatts);
             } else {
                 flow.lastInstantWatts += powerWatts;
+                flow.lastInstantBoughtWatts += boughtWatts;
                 markUnchecked(flow);
             }
         }
@@ -160,7 +176,12 @@ public final class FlowAudit {
     public void checkCommit() {
         for (SlotFlow flow : uncheckedFlows) {
             flow.unchecked = false;
-            checkInstant(flow.node, flow.startMillis + slotMillis - 1, flow.lastInstantWatts, "after a commit");
+            checkInstant(
+                    flow.node,
+                    flow.startMillis + slotMillis - 1,
+                    flow.lastInstantWatts,
+                    flow.lastInstantBoughtWatts,
+                    "after a commit");
         }
         uncheckedFlows.clear();
     }
@@ -195,20 +216,25 @@ public final class FlowAudit {
         long[] instants = flow.stepWatts.keySet().toLongArray();
         Arrays.sort(instants);
         long watts = flow.lastInstantWatts;
+        long boughtWatts = flow.lastInstantBoughtWatts;
         for (int index = instants.length - 1; index >= 0; index--) {
-            checkInstant(flow.node, instants[index], watts, "in the final schedule");
+            checkInstant(flow.node, instants[index], watts, boughtWatts, "in the final schedule");
             watts -= flow.stepWatts.get(instants[index]);
+            boughtWatts -= flow.stepBoughtWatts.get(instants[index]);
         }
     }
 
-    private void checkInstant(Node node, long instantMillis, long watts, String occasion) {
+    private void checkInstant(Node node, long instantMillis, long watts, long boughtWatts, String occasion) {
         NodeCapacity.Bounds bounds = node.capacity.computeBounds(instantMillis);
-        if (watts < bounds.minimumWatts() || watts > bounds.maximumWatts()) {
+        long soldWatts = boughtWatts - watts;
+        long minimumWatts = soldWatts > 0 ? bounds.minimumWatts() : Math.min(0, bounds.minimumWatts());
+        long maximumWatts = boughtWatts > 0 ? bounds.maximumWatts() : Math.max(0, bounds.maximumWatts());
+        if (watts < minimumWatts || watts > maximumWatts) {
             violations.add(
                     Check.LIMITS,
                     "node '" + node.id + "' has a flexible import of " + watts + " W at "
                             + Instant.ofEpochMilli(instantMillis) + " " + occasion + "; its limits allow "
-                            + bounds.minimumWatts() + " to " + bounds.maximumWatts() + " W");
+                            + minimumWatts + " to " + maximumWatts + " W");
         }
     }
 

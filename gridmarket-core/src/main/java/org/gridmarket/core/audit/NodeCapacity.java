@@ -34,7 +34,7 @@ final class NodeCapacity {
     private long importLimitWatts;
     private long exportLimitWatts;
 
-    /** The permitted range of net flexible import. */
+    /** The permitted range of net flexible import. It excludes zero where base load alone exceeds a limit. */
     record Bounds(long minimumWatts, long maximumWatts) {}
 
     private record LimitChange(SetLimit limit, long effectiveMillis) {}
@@ -119,9 +119,7 @@ final class NodeCapacity {
         long importWatts = computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts);
         long exportWatts = computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts);
         Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
-        return new Bounds(
-                Math.min(0, -exportWatts - load.subtreeHighestWatts),
-                Math.max(0, importWatts - load.subtreeLowestWatts));
+        return new Bounds(-exportWatts - load.subtreeHighestWatts, importWatts - load.subtreeLowestWatts);
     }
 
     private long computeLimitWatts(long instantMillis, Direction direction, long ratingWatts) {

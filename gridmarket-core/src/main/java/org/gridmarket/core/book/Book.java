@@ -177,10 +177,16 @@ final class Book {
         return queueChanges[Horizon.toDirection(row).getIndex()].hasQueue(slot, slot + 1);
     }
 
+    /** Returns whether base load overloads this feeder or an ancestor, so that no fill may rise even against an opposite one. */
+    boolean isOverloaded(int row) {
+        return boundary.isOverloaded(row, positions.getWatts(row));
+    }
+
     void markRowChanged(int row) {
         changedRows.set(row);
         curveTimer.request(ScanPriority.ROUTINE);
-        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)) {
+        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)
+                || boundary.isAncestorOverloaded(row)) {
             urgentRows.set(row);
         }
     }

@@ -85,6 +85,7 @@ final class Crosser {
 
     private long computeAddedWatts(int order, int slot) {
         if (!orders.isQueued(order)
+                || book.isOverloaded(Horizon.toRow(slot, orders.getDirection(order)))
                 || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(Horizon.toRow(slot, orders.getDirection(order)))
                         > orders.getMaxCost(order)) {

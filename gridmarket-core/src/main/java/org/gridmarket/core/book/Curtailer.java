@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import java.util.function.IntToLongFunction;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
@@ -13,8 +15,14 @@ import org.gridmarket.core.time.Horizon;
  *
  * <p>If flow elsewhere relies on the fills, the feeder raises its floor in the opposite direction instead. Its ancestors
  * then curtail that flow and grant the headroom, and a later tick finishes the curtailment here.
+ *
+ * <p>A negative limit applies only while its row has fills. If the limits of a slot's two rows exclude each other, opposite
+ * fills are curtailed together until the row with the lower limit can be emptied.
  */
 final class Curtailer {
+    /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
+    private static final long UNREACHABLE_WATTS = 1L << 40;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -42,14 +50,22 @@ final class Curtailer {
             return false;
         }
         due = false;
+        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
+            long crossedWatts = computeCrossedWatts(row);
+            if (crossedWatts > 0) {
+                curtailCrossed(row, crossedWatts);
+                curtailCrossed(Horizon.toOppositeRow(row), crossedWatts);
+            }
+        }
         RankedOrders holders = book.workspace.rankedOrders;
         holders.select(book, order -> orders.isLive(order) && holdsExcess(order));
         for (int index = holders.size() - 1; index >= 0; index--) {
-            curtailOrder(holders.get(index));
+            int order = holders.get(index);
+            curtailOrder(order, fill -> trader.reduce(order, fill, getExcessWatts(order, fill), FillKind.CURTAILMENT));
         }
         blocked = false;
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : (int) getOwnExcessWatts(row);
+            int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : IntegerMath.saturate(getOwnExcessWatts(row));
             blocked |= remainingWatts > 0;
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
                 book.markRowChanged(Horizon.toOppositeRow(row));
@@ -69,7 +85,47 @@ final class Curtailer {
     }
 
     private long getWattsAboveLimit(int row, long watts) {
-        return watts <= 0 ? 0 : Math.max(0, watts - book.boundary.getCurtailmentLimit(row));
+        long excessWatts = watts - getLimitWatts(row);
+        return excessWatts <= 0 ? 0 : Math.min(excessWatts, book.positions.sumSoldWatts(row));
+    }
+
+    private long getLimitWatts(int row) {
+        return book.boundary.mustCurtailAll(row)
+                ? -UNREACHABLE_WATTS
+                : Math.min(book.boundary.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
+    }
+
+    /** Returns the power to curtail in both rows so that the opposite limit allows the removal of the rest of {@code row}. */
+    private long computeCrossedWatts(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long oppositeLimit = getLimitWatts(oppositeRow);
+        if (getLimitWatts(row) > oppositeLimit || getLimitWatts(row) + oppositeLimit >= 0) {
+            return 0;
+        }
+        return Math.min(
+                book.positions.getReliefWatts(row),
+                book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
+    }
+
+    /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
+    private void curtailCrossed(int row, long watts) {
+        long startSecond = Math.max(horizon.getStartSecond(Horizon.toSlot(row)), horizon.getTradingSecond());
+        RankedOrders holders = book.workspace.rankedOrders;
+        holders.select(book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
+        long keptWatts = book.positions.getReliefWatts(row) - watts;
+        for (int index = holders.size() - 1; index >= 0 && book.positions.getReliefWatts(row) > keptWatts; index--) {
+            int order = holders.get(index);
+            curtailOrder(order, fill -> {
+                if (schedule.getStart(fill) != startSecond || !schedule.givesRelief(fill)) {
+                    return 0;
+                }
+                int cutWatts = (int) Math.min(schedule.getWatts(fill), book.positions.getReliefWatts(row) - keptWatts);
+                if (cutWatts > 0) {
+                    trader.curtailCrossed(order, fill, cutWatts);
+                }
+                return cutWatts;
+            });
+        }
     }
 
     /** A fill that gives no relief must also yield the headroom that a curtailment in the other direction waits for. */
@@ -102,11 +158,12 @@ final class Curtailer {
         return false;
     }
 
-    private void curtailOrder(int order) {
+    /** @param curtailFill curtails the fill at an index of the schedule, and returns the power that it took */
+    private void curtailOrder(int order, IntToLongFunction curtailFill) {
         trader.begin(order);
         boolean curtailed = false;
         for (int fill = schedule.size() - 1; fill >= 0; fill--) {
-            curtailed |= trader.reduce(order, fill, getExcessWatts(order, fill), FillKind.CURTAILMENT) > 0;
+            curtailed |= curtailFill.applyAsLong(fill) > 0;
         }
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {

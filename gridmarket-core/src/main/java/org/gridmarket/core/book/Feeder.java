@@ -223,6 +223,9 @@ public final class Feeder implements Allocator {
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
+            if (book.boundary.isAncestorOverloaded(row)) {
+                book.boundary.reportDrained(row, isDrained(row));
+            }
         }
         book.urgentRows.clear();
         book.slices.report();
@@ -297,6 +300,11 @@ public final class Feeder implements Allocator {
     @Override
     public long getExposure(int row) {
         return getPosition(row);
+    }
+
+    @Override
+    public boolean isDrained(int row) {
+        return book.positions.isEmpty(row);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
@@ -29,6 +30,25 @@ final class Positions {
 
     long getSoldWatts(int row, int level) {
         return rows.getLong(row, Row.SOLD_WATTS + 2 * level);
+    }
+
+    /** Returns the headroom that the row's own fills take, without netting. */
+    long sumSoldWatts(int row) {
+        long watts = 0;
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            watts += getSoldWatts(row, level);
+        }
+        return watts;
+    }
+
+    /** Returns the power of the row's fills that give relief. */
+    long getReliefWatts(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return sumSoldWatts(oppositeRow) - getWatts(oppositeRow);
+    }
+
+    boolean isEmpty(int row) {
+        return sumSoldWatts(row) == 0;
     }
 
     /** Returns the position that the row will have once the waiting curtailments are done. */

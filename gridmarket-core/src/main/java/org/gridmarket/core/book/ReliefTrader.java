@@ -156,6 +156,9 @@ final class ReliefTrader implements ReliefExecutor {
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;
             int row = opposite ? Horizon.toOppositeRow(congestedRow) : congestedRow;
+            if (request.step() != ReliefStep.RECALL && book.isOverloaded(row)) {
+                return 0;
+            }
             long limitWatts =
                     request.step().isReserving() ? boundary.getCapacity().getWatts(row) : boundary.getSafeLimit(row);
             // Other homes may book the unsold allowance before the buyers fill.

@@ -171,6 +171,17 @@ final class Trader {
                 true);
     }
 
+    /** Curtails {@code watts} of a fill against an equal curtailment of opposite fills, so that it needs no headroom. */
+    void curtailCrossed(int order, int fill, int watts) {
+        change(
+                order,
+                horizon.getSlot(schedule.getStart(fill)),
+                fill,
+                schedule.getWatts(fill) - watts,
+                FillKind.CURTAILMENT,
+                false);
+    }
+
     long getReducibleWatts(int order, int fill, FillKind kind) {
         if (!schedule.givesRelief(fill)) {
             return Long.MAX_VALUE;
@@ -178,8 +189,9 @@ final class Trader {
         int row = Horizon.toRow(
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
-        long limit =
-                kind == FillKind.CURTAILMENT ? book.boundary.getSafeLimit(row) : book.boundary.getTradingLimit(row);
+        long limit = kind == FillKind.CURTAILMENT
+                ? book.boundary.getTurnLimit(row, book.positions.isEmpty(row))
+                : book.boundary.getTradingLimit(row);
         return Math.max(0, limit - book.positions.getWatts(row));
     }
 

@@ -57,6 +57,27 @@ final class Child {
         return (link.getOutgoing(row, Signal.TERMS) & Signal.MANDATORY) != 0;
     }
 
+    /** Sets the terms. Those that stop the child's sales get a new version, so that no earlier report answers them. */
+    void setTerms(int row, int terms) {
+        if (maySell(row) && (terms & Signal.OVERLOADED) != 0) {
+            link.stampOutgoing(row, Signal.STOP_VERSION);
+        }
+        link.setOutgoing(row, Signal.TERMS, terms);
+    }
+
+    boolean isStopped(int row) {
+        return (link.getOutgoing(row, Signal.TERMS) & Signal.OVERLOADED) != 0;
+    }
+
+    private boolean maySell(int row) {
+        return link.getOutgoing(row, Signal.TERMS) != 0 && !isStopped(row);
+    }
+
+    /** Returns whether the child's subtree has no fill in {@code row}, and can make none under the present terms. */
+    boolean isDrained(int row) {
+        return !maySell(row) && getSummary(row, Summary.DRAINED_VERSION) == link.getOutgoing(row, Signal.STOP_VERSION);
+    }
+
     boolean hasQueue(int row) {
         return getSummary(row, Summary.BAND_POINTS) > getSummary(row, Summary.FLOOR);
     }

@@ -82,7 +82,7 @@ public final class Clearing implements Allocator {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
         slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
-        escrow = new Escrow(boundary, children);
+        escrow = new Escrow(boundary, children, sums);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
         signals = new SignalWriter(boundary, quotes, children, sums, escrow, deadlocks);
@@ -172,7 +172,10 @@ public final class Clearing implements Allocator {
             sums.addCurve(child, row);
             rowsToReport.set(row);
             boolean hasIdleHeadroom = wasRationed ? !isRationed(row) : child.hasUnmetDemand(row);
-            if (hasIdleHeadroom || child.isCurtailing(row) || horizon.isRanked(Horizon.toSlot(row))) {
+            if (hasIdleHeadroom
+                    || child.isCurtailing(row)
+                    || child.isStopped(row)
+                    || horizon.isRanked(Horizon.toSlot(row))) {
                 schedule.requestClearing(row);
             } else {
                 schedule.markDrifted(row);
@@ -277,7 +280,9 @@ public final class Clearing implements Allocator {
 
     /** Returns whether {@code row} is closed, and so costs nothing, or a recovery or a curtailment may wait for it. */
     private boolean isUrgent(int row) {
-        return !boundary.allowsRelief(row) || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
+        return !boundary.allowsRelief(row)
+                || escrow.isOverloaded(row)
+                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
     }
 
     private void clearRow(int row) {
@@ -328,6 +333,11 @@ public final class Clearing implements Allocator {
     @Override
     public long getExposure(int row) {
         return escrow.sumAllowances(row);
+    }
+
+    @Override
+    public boolean isDrained(int row) {
+        return escrow.isDrained(row);
     }
 
     @Override

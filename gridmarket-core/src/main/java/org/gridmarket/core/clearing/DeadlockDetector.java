@@ -61,7 +61,7 @@ final class DeadlockDetector {
      * would sell what it still holds as soon as the signal ends.
      */
     private long getHeadroomWatts(int row) {
-        long limit = Math.min(boundary.getSafeLimit(row), boundary.getCurtailmentLimit(row));
+        long limit = Math.min(boundary.getTurnLimit(row, escrow.isDrained(row)), escrow.getCurtailmentLimit(row));
         return limit - (isSignalled(row) ? escrow.sumAllowances(row) : sums.get(row, Summary.POSITION));
     }
 

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.Map;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The only writer of {@code granted}. It grants nothing but headroom that no child can hold, judged by the releases that
@@ -14,12 +16,14 @@ import org.gridmarket.core.allowance.Summary;
 final class Escrow {
     private final Boundary boundary;
     private final Child[] children;
+    private final CurveSums sums;
     private final long[] allowances;
     private final long[] requests;
 
-    Escrow(Boundary boundary, Child[] children) {
+    Escrow(Boundary boundary, Child[] children, CurveSums sums) {
         this.boundary = boundary;
         this.children = children;
+        this.sums = sums;
         allowances = new long[children.length];
         requests = new long[children.length];
     }
@@ -32,12 +36,43 @@ final class Escrow {
         return watts;
     }
 
+    /** Returns whether the children's sales in {@code row} must stop. Allowances bound only net flow, so they cannot do that. */
+    boolean isOverloaded(int row) {
+        return boundary.isOverloaded(
+                row,
+                boundary.getCapacity().getWatts(row) < 0
+                        ? Math.max(sumAllowances(row), sums.get(row, Summary.FLOOR))
+                        : 0);
+    }
+
+    /** Returns whether {@code row} is overloaded, and no child has a fill in it or can make one. */
+    boolean isDrained(int row) {
+        return isOverloaded(row) && Arrays.stream(children).allMatch(child -> child.isDrained(row));
+    }
+
+    /** Returns the {@link Summary#REQUIRED_RELIEF} of this market, for its own capacity, an ancestor's or its descendants'. */
+    long computeRequiredRelief(int row) {
+        Capacity capacity = boundary.getCapacity();
+        long ownWatts = capacity.getWatts(row) >= 0 || isDrained(row) ? 0 : -capacity.getConfirmedWatts(row);
+        long obligedWatts = boundary.isAncestorOverloaded(row) ? -boundary.getAllowance(row) : 0;
+        return Math.max(Math.max(ownWatts, obligedWatts), sums.get(row, Summary.REQUIRED_RELIEF));
+    }
+
+    /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */
+    long getCurtailmentLimit(int row) {
+        long limit = boundary.getCurtailmentLimit(row);
+        return limit < 0 && isDrained(row) ? 0 : limit;
+    }
+
     /**
      * Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first, even
      * above a mandatory target: the cut to that target may itself wait for this curtailment.
      */
     void grant(int row, boolean deadlocked) {
-        long safeLimit = deadlocked ? boundary.getDeadlockLimit(row) : boundary.getSafeLimit(row);
+        boolean drained = isDrained(row);
+        long safeLimit = deadlocked
+                ? boundary.getDeadlockLimit(row, drained, computeRequiredRelief(Horizon.toOppositeRow(row)))
+                : boundary.getTurnLimit(row, drained);
         if (grantUpTo(row, true, safeLimit, safeLimit)) {
             grantUpTo(row, false, boundary.getTradingLimit(row), safeLimit);
         }
@@ -85,6 +120,11 @@ final class Escrow {
                 granted = true;
             }
             totalWatts += children[index].getAllowance(row);
+        }
+        Capacity capacity = boundary.getCapacity();
+        if (granted && totalWatts > Math.max(0, capacity.getWatts(row)) && !capacity.isRetaining()) {
+            // A loan for a descendant's relief is an excess, although the capacity has not fallen since it last fitted.
+            capacity.requestCheck();
         }
         if (granted && totalWatts > safeLimit) {
             throw new IllegalStateException("grants in row " + row + " total " + totalWatts

@@ -2,7 +2,6 @@ package org.gridmarket.core.clearing;
 
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
-import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -44,7 +43,7 @@ final class SignalWriter {
 
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
     boolean hasOutdatedTerms(int row, Curve sum) {
-        return sum.get(Summary.FLOOR) > boundary.getCurtailmentLimit(row)
+        return sum.get(Summary.FLOOR) > escrow.getCurtailmentLimit(row)
                 || (children.length > 0
                         && computeTerms(row, sum) != children[0].getLink().getOutgoing(row, Signal.TERMS));
     }
@@ -58,8 +57,9 @@ final class SignalWriter {
         sums.copyTo(sum, row);
         quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
-        long curtailmentLimit = boundary.getCurtailmentLimit(row);
-        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit && hasCurtailmentCause(row, curtailmentLimit))
+        long curtailmentLimit = escrow.getCurtailmentLimit(row);
+        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit
+                        && (hasCurtailmentCause(row, curtailmentLimit) || mustCurtailAll(Horizon.toOppositeRow(row))))
                 || isCurtailmentUnfinished(row, curtailmentLimit);
         if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
@@ -79,10 +79,8 @@ final class SignalWriter {
         }
 
         for (int index = 0; index < children.length; index++) {
-            Link link = children[index].getLink();
-            link.setOutgoing(row, Signal.TARGET, (int) targets[index]);
-
-            link.setOutgoing(row, Signal.TERMS, curtailing ? terms | Signal.MANDATORY : terms);
+            children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
+            children[index].setTerms(row, curtailing ? terms | Signal.MANDATORY : terms);
         }
     }
 
@@ -93,7 +91,7 @@ final class SignalWriter {
     private boolean hasCurtailmentCause(int row, long limit) {
         int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
                 | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
-        return (terms & Signal.MANDATORY) != 0
+        return (terms & (Signal.MANDATORY | Signal.CURTAIL_ALL)) != 0
                 || boundary.getRecoveryPhase() != RecoveryPhase.NONE
                 || hasExcessBelow()
                 || escrow.sumAllowances(row) > limit;
@@ -133,7 +131,25 @@ final class SignalWriter {
                 : openLevelCount < boundary.getOpenLevelCount(row);
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+        if (escrow.isOverloaded(row)) {
+            terms |= mustCurtailAll(row) ? Signal.OVERLOADED | Signal.CURTAIL_ALL : Signal.OVERLOADED;
+        }
         return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
+    }
+
+    /** Returns whether {@code row} may have fills, and no mandatory targets can make the flow fit a negative capacity. */
+    private boolean mustCurtailAll(int row) {
+        long capacityWatts = boundary.getCapacity().getWatts(row);
+        if (capacityWatts >= 0 || boundary.getCurtailmentLimit(row) > capacityWatts || boundary.mustCurtailAll(row)) {
+            return boundary.mustCurtailAll(row);
+        }
+        if (!escrow.isOverloaded(row) || escrow.isDrained(row)) {
+            return false;
+        }
+        int oppositeRow = Horizon.toOppositeRow(row);
+        boolean canCarryRelief = boundary.getCurtailmentLimit(oppositeRow) >= -capacityWatts;
+        return !canCarryRelief
+                || (planner.sumLowestFloors(row) > capacityWatts && hasCurtailmentCause(row, capacityWatts));
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */

@@ -30,12 +30,17 @@ final class SummaryWriter {
     /** Caps {@code sum}, and writes it if {@code exact} or past the deadband. */
     void writeRow(int row, Curve sum, boolean exact) {
         sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
+        if (boundary.isAncestorOverloaded(row)) {
+            boundary.reportDrained(row, escrow.isDrained(row));
+        }
+        sum.add(Summary.REQUIRED_RELIEF, escrow.computeRequiredRelief(row) - sum.get(Summary.REQUIRED_RELIEF));
         capFloor(row, sum);
         sum.applyCapacity(boundary, row);
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
                 || sums.hasPendingRelease(row)
                 || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
+                || sum.get(Summary.REQUIRED_RELIEF) != boundary.getLink().getOutgoing(row, Summary.REQUIRED_RELIEF)
                 || sum.passesDeadband(boundary, row)) {
             if (boundary.isRoot() && children.length > MAX_BANDED_ROOT_CHILD_COUNT) {
                 sum.getQueue().add(0, sum.get(Summary.BAND_POINTS) - sum.get(Summary.FLOOR));
@@ -57,8 +62,10 @@ final class SummaryWriter {
     private void capFloor(int row, Curve sum) {
         long floor = sum.get(Summary.FLOOR);
         Capacity capacity = boundary.getCapacity();
-        long capacityWatts = Math.max(
-                capacity.getWatts(row), sum.get(Summary.DEADLOCK_COUNT) > 0 ? capacity.getRetainedWatts(row) : 0);
+        long retainedWatts = sum.get(Summary.DEADLOCK_COUNT) > 0
+                ? capacity.getRetainedWatts(row, escrow.computeRequiredRelief(Horizon.toOppositeRow(row)))
+                : 0;
+        long capacityWatts = Math.max(0, Math.max(capacity.getWatts(row), retainedWatts));
         if (floor > capacityWatts) {
             long committedWatts = Math.max(escrow.sumAllowances(row), sum.get(Summary.POSITION));
             sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));

@@ -118,6 +118,13 @@ final class TargetPlanner {
         return targets;
     }
 
+    /** Returns the flow that remains when mandatory targets have cut all that they can. */
+    long sumLowestFloors(int row) {
+        return Arrays.stream(children)
+                .mapToLong(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
+                .sum();
+    }
+
     private void cutFloors(int row, long limit, boolean skipDeadlocked) {
         for (int cutLevelCount = 1; cutLevelCount <= Summary.SERVICE_LEVEL_COUNT; cutLevelCount++) {
             long totalWatts = 0;

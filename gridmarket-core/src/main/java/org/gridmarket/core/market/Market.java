@@ -296,6 +296,12 @@ final class Market {
         }
     }
 
+    /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
+    long computeExcessWatts(int row) {
+        long capacityWatts = boundary.getCapacity().getWatts(row);
+        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+    }
+
     private void confirmChanges() {
         Capacity capacity = boundary.getCapacity();
         Link link = boundary.getLink();
@@ -305,7 +311,7 @@ final class Market {
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
-        if (capacity.confirmChanges(allocator::getExposure, reservedVersion, hasExcessBelow)) {
+        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion, hasExcessBelow)) {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }
@@ -387,6 +393,11 @@ final class Market {
         market.transferState(reader);
         if (reader.getVersion() == 1 && market.boundary.getCapacity().assumeMissingLoads()) {
             market.applyForecastChange();
+            market.wake();
+        }
+        if (reader.getVersion() < 3) {
+            // Earlier rules allowed fills below a node that base load overloads.
+            market.boundary.getCapacity().requestCheck();
             market.wake();
         }
         return market;

@@ -102,7 +102,7 @@ final class MarketDescriber {
     }
 
     private ChangeStatus describeChangeStatus() {
-        long excessWatts = capacity.computeExcessWatts(allocator::getExposure);
+        long excessWatts = capacity.computeExcessWatts(market::computeExcessWatts);
         return new ChangeStatus(
                 capacity.getRequestedVersion(),
                 capacity.getEffectiveVersion(),

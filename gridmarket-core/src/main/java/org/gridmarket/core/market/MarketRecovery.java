@@ -70,7 +70,8 @@ final class MarketRecovery {
         Horizon horizon = market.getBoundary().getHorizon();
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
-                        <= market.getBoundary().getSafeLimit(row));
+                                <= market.getBoundary().getAllowance(row)
+                        && market.computeExcessWatts(row) <= 0);
     }
 
     private static List<Link> listLinks(Market market) {

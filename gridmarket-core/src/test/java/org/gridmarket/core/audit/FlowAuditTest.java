@@ -9,8 +9,11 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.order.FillKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A root of 100 W in each direction, above two feeders of 80 W. */
 class FlowAuditTest {
@@ -131,6 +134,41 @@ class FlowAuditTest {
         audit.markEffective("b", START_MILLIS - 60_000);
         audit.checkCommit();
         assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "to 79 W");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1})
+    void findsAFillBelowANodeThatBaseLoadOverloads(long sign) {
+        setEffectiveBaseLoad("root", sign * 130);
+        audit.addChange("a", START_MILLIS, END_MILLIS, sign * -70);
+        audit.addChange("a", START_MILLIS, END_MILLIS, sign * 40);
+        audit.checkCommit();
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.addChange("a", FillKind.CURTAILMENT, MIDDLE_MILLIS, END_MILLIS, sign);
+        audit.checkCommit();
+        audit.finish();
+
+        assertThat(violations.listExamples()).hasSize(2).allMatch(example -> example.contains("'root'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1})
+    void acceptsAnOverloadByBaseLoadOnceItsDirectionHasNoFill(long sign) {
+        setEffectiveBaseLoad("root", sign * 130);
+        audit.addChange("a", START_MILLIS, END_MILLIS, sign * -70);
+        audit.addChange("b", START_MILLIS, END_MILLIS, sign * 40);
+        audit.addChange("b", FillKind.CURTAILMENT, START_MILLIS, END_MILLIS, sign * -40);
+        audit.addChange("a", FillKind.RELEASE, START_MILLIS, END_MILLIS, sign * 60);
+        audit.checkCommit();
+        audit.finish();
+
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    private void setEffectiveBaseLoad(String nodeId, long watts) {
+        audit.apply(new Operation.SetBaseLoad(nodeId, List.of(new BaseLoad(START_MILLIS, watts))));
+        audit.markEffective(nodeId, START_MILLIS - 60_000);
     }
 
     private void attachFeederWithBaseLoad(long watts) {

@@ -36,6 +36,7 @@ class CrossingTest {
         clock.issueQuoteVersion();
         Boundary boundary = new Boundary(
                 new NetworkNode("feeder", null, NodeKind.FEEDER, 0, 0), 0, new Horizon(new Rules(), clock));
+        boundary.getCapacity().recompute(row -> {});
         Workspace workspace = new Workspace(clock, event -> {
             if (event.getChangeCount() > 0) {
                 filledDeviceIds.add(event.getDeviceId());

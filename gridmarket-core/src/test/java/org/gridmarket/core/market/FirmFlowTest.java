@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Which fills are firm where base load, sells or ended fills change the flow under a limit. */
 class FirmFlowTest {
     @Test
-    @ExpectedFailure
     void buyerIsCurtailedWithTheSellerThatCoversBaseLoad() {
         TestGrid grid = createOverloadedTree();
         grid.place("a", sell(3500));
@@ -33,7 +32,6 @@ class FirmFlowTest {
     }
 
     @Test
-    @ExpectedFailure
     void buyWaitsUntilReliefCoversAnAncestorsBaseLoad() {
         TestGrid grid = createOverloadedTree();
         grid.place("a", buy(3500));
@@ -45,7 +43,6 @@ class FirmFlowTest {
     }
 
     @Test
-    @ExpectedFailure
     void deratingBelowBaseLoadCurtailsBuys() {
         TestGrid grid = GridBuilder.describeFeeder(20_000).build();
         setBaseLoad(grid, "feeder", 8000);

@@ -21,6 +21,7 @@ import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,11 @@ class ReleasedStateTest {
     @BeforeEach
     void restoreShards(@TempDir Path directory) throws IOException, InterruptedException {
         ReleaseFixture.extractTo(directory);
+        readBackup(directory);
+    }
+
+    private void readBackup(Path directory) throws IOException {
+        shards.clear();
         try (Stream<Path> files = Files.walk(directory.resolve("backup"))) {
             for (Path file :
                     files.filter(path -> path.endsWith("markets")).sorted().toList()) {
@@ -106,6 +112,36 @@ class ReleasedStateTest {
                 .filteredOn(event -> event.type() == EventType.FILLED)
                 .extracting(RecordedEvent::feederId)
                 .contains("north-1", "north-2", "south-1");
+    }
+
+    /** At this slot, {@code south-1} has 2 kW of base load, a 5 kW sell, a 5 kW buy and an effective limit of 1 kW. */
+    @Test
+    void curtailsAndRefundsAnOverloadThatRulesVersionTwoStored(@TempDir Path directory) throws Exception {
+        ReleaseFixture.extractTo(directory, "release-rules-2.tar.xz");
+        readBackup(directory);
+        long slotMillis = Instant.parse("2030-01-18T03:00:00Z").toEpochMilli();
+        String buyerId = "south-1-home-2-ev";
+        DeviceDetail.Fill fill = findQueries(buyerId).findDevice(buyerId).orders().stream()
+                .flatMap(order -> order.schedule().stream())
+                .filter(candidate -> candidate.startMillis() == slotMillis)
+                .findFirst()
+                .orElseThrow();
+        assertThat(fill.powerWatts()).isEqualTo(5000);
+
+        long marketMillis = findQueries(buyerId).getMarketMillis();
+        for (int tick = 0; tick < 20; tick++) {
+            runTick(marketMillis);
+        }
+
+        assertThat(events)
+                .filteredOn(event -> event.changes().stream().anyMatch(change -> change.startMillis() == slotMillis))
+                .singleElement()
+                .extracting(
+                        RecordedEvent::deviceId,
+                        RecordedEvent::type,
+                        RecordedEvent::sumEnergyWh,
+                        RecordedEvent::sumAmounts)
+                .containsExactly(buyerId, EventType.CURTAILED, -500L, -fill.amount() / 5);
     }
 
     private void runTick(long marketMillis) {

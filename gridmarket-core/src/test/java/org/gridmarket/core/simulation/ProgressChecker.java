@@ -174,14 +174,40 @@ final class ProgressChecker {
     private long computeCurtailmentStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> hasNettedChildren(id, slot))
-                .filter(id -> hasExcessInSubtree(id, slot))
+                .filter(id -> hasExcessInSubtree(id, slot) || dependsOnRelief(id, slot))
                 .mapToLong(id -> Direction.BOTH.stream()
                         .mapToLong(direction -> grid.getNode(id).listPath().stream()
-                                .mapToLong(node -> Math.max(0, computeConfirmedCapacityWatts(node, slot, direction)))
+                                .mapToLong(node -> computeTurnLimitWatts(node, id, slot, direction))
                                 .min()
                                 .orElseThrow())
                         .sum())
+                .map(watts -> Math.max(0, watts))
                 .reduce(MIN_STEP_WATTS, Math::min);
+    }
+
+    /** Returns the flow that {@code node} allows {@code marketId}, which must give the relief that no other market gives. */
+    private long computeTurnLimitWatts(NodeModel node, String marketId, int slot, Direction direction) {
+        long capacityWatts = computeConfirmedCapacityWatts(node, slot, direction);
+        if (capacityWatts >= 0 || getSoldWatts(node.getId(), slot, direction) == 0) {
+            return Math.max(0, capacityWatts);
+        }
+        long otherReliefWatts = getSoldWatts(node.getId(), slot, direction.getOpposite())
+                - getSoldWatts(marketId, slot, direction.getOpposite());
+        return Math.min(0, capacityWatts + otherReliefWatts);
+    }
+
+    /** Returns whether fills at or below the market need relief for its own or an ancestor's negative capacity. */
+    private boolean dependsOnRelief(String marketId, int slot) {
+        return Direction.BOTH.stream()
+                .filter(direction -> getSoldWatts(marketId, slot, direction) > 0)
+                .anyMatch(direction -> grid.getNode(marketId).listPath().stream()
+                        .anyMatch(node ->
+                                getSlot(node.getId(), slot).getFlow(direction).capacityWatts() < 0));
+    }
+
+    private long getSoldWatts(String marketId, int slot, Direction direction) {
+        long endMillis = getSlot(marketId, slot).startMillis() + grid.getSlotMillis();
+        return grid.getNode(marketId).getSoldWatts(endMillis - 1, direction);
     }
 
     private boolean hasNettedChildren(String marketId, int slot) {
@@ -197,13 +223,12 @@ final class ProgressChecker {
 
     private boolean hasExcess(String marketId, int slot) {
         return toSlot(grid.getMarketMillis() + 999) <= slot
-                && Direction.BOTH.stream()
-                        .anyMatch(direction -> sumPositionWatts(marketId, slot, direction)
-                                > Math.max(
-                                        0,
-                                        getSlot(marketId, slot)
-                                                .getFlow(direction)
-                                                .capacityWatts()));
+                && Direction.BOTH.stream().anyMatch(direction -> {
+                    long positionWatts = sumPositionWatts(marketId, slot, direction);
+                    return positionWatts
+                                    > getSlot(marketId, slot).getFlow(direction).capacityWatts()
+                            && (positionWatts > 0 || getSoldWatts(marketId, slot, direction) > 0);
+                });
     }
 
     private long computeConfirmedCapacityWatts(NodeModel node, int slot, Direction direction) {
@@ -307,9 +332,12 @@ final class ProgressChecker {
         long ratingWatts = terms.side() == Side.BUY
                 ? device.device().maxImportWatts()
                 : device.device().maxExportWatts();
+        long bookedWatts = sumBookedWatts(List.of(order), terms.side(), slot);
+        long minWatts = Math.min(device.device().minPowerWatts(), Math.min(terms.maxPowerWatts(), ratingWatts));
+        long addedWatts = Math.max(MIN_USABLE_WATTS, minWatts - bookedWatts);
         return endMillis - startMillis >= MIN_WINDOW_MILLIS
-                && sumBookedWatts(List.of(order), terms.side(), slot) + MIN_USABLE_WATTS <= terms.maxPowerWatts()
-                && sumBookedWatts(device.orders(), terms.side(), slot) + MIN_USABLE_WATTS <= ratingWatts;
+                && bookedWatts + addedWatts <= terms.maxPowerWatts()
+                && sumBookedWatts(device.orders(), terms.side(), slot) + addedWatts <= ratingWatts;
     }
 
     /** A fill against the home's opposite fills is priced as their release, so the energy price does not apply to it. */
@@ -404,7 +432,10 @@ final class ProgressChecker {
                     - getSlot(marketId, 0).importFlow().positionWatts();
             long endMillis = market.slots().get(1).startMillis();
             long expectedWh = Units.computeEnergyWh(unsoldWatts, (endMillis - grid.getMarketMillis()) / 1000);
-            if (market.childIds().isEmpty() && expectedWh > 0) {
+            if (market.childIds().isEmpty()
+                    && expectedWh > 0
+                    && !isOverloaded(marketId, marketsBeforeCut)
+                    && !isOverloaded(marketId, grid.getMarkets())) {
                 grid.enrolDevice(TestGrid.createDevice(marketId + "-probe", marketId));
                 RecordedEvent decision = grid.place(
                         marketId + "-probe", buy(50_000).withPower(100_000).withWindow(0, endMillis));
@@ -412,6 +443,13 @@ final class ProgressChecker {
                         decision.filledWh() == expectedWh, () -> "expected " + expectedWh + " Wh, got " + decision);
             }
         });
+    }
+
+    /** Returns whether base load overloads the running slot's import on the feeder's path, so that no buy may fill. */
+    private boolean isOverloaded(String feederId, Map<String, MarketDetail> marketsById) {
+        return grid.getNode(feederId).listPath().stream()
+                .map(node -> marketsById.get(node.getId()).slots().get(0).importFlow())
+                .anyMatch(flow -> flow.capacityWatts() < Math.min(0, flow.exposureWatts()));
     }
 
     /** Headroom that a trade frees goes to the queue first, so a new order sees it only after the queue has settled. */

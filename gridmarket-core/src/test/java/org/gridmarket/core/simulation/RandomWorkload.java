@@ -31,6 +31,7 @@ public final class RandomWorkload {
     static final int MAX_LIMIT_WATTS = 30_000;
     private static final int MAX_NODE_COUNT = 9;
     private static final int MAX_LEVEL_COUNT = 5;
+    private static final int MAX_RATING_WATTS = 22_000;
 
     /** The distributions of a tree's size and limits. */
     enum Profile {
@@ -39,7 +40,10 @@ public final class RandomWorkload {
         /** Deeper trees with less headroom, in which curtailments wait for each other far more often. */
         TIGHT(5, 12, 20_000),
         /** As {@link #STANDARD}, with one device on each feeder that has a minimum power. */
-        MINIMUM_POWER(1, 6, MAX_LIMIT_WATTS);
+        MINIMUM_POWER(1, 6, MAX_LIMIT_WATTS),
+
+        /** Base load often exceeds a limit, relief is traded, and one device on each feeder places fixed-power orders. */
+        OVERLOAD(3, 3, MAX_LIMIT_WATTS);
 
         private final int minNodeCount;
         private final int zeroLimitPercent;
@@ -86,7 +90,9 @@ public final class RandomWorkload {
     }
 
     private GridBuilder drawParameters() {
-        GridBuilder builder = random.drawChance(60) ? new GridBuilder().useDefaultPolicy() : new GridBuilder();
+        GridBuilder builder = random.drawChance(60) || profile == Profile.OVERLOAD
+                ? new GridBuilder().useDefaultPolicy()
+                : new GridBuilder();
         int slotMinutes = random.chooseInt(5, 15, 15, 30, 30, 30);
         return builder.set(Parameter.SLOT_MINUTES, slotMinutes)
                 .set(Parameter.HORIZON_HOURS, slotMinutes == 30 ? 2 : 1)
@@ -111,9 +117,22 @@ public final class RandomWorkload {
                 nodeId,
                 IntStream.range(0, 6)
                         .filter(period -> random.drawChance(40))
-                        .mapToObj(period -> new BaseLoad(
-                                firstMillis + period * BaseLoad.PERIOD_MILLIS, random.drawInt(-5000, 8000)))
+                        .mapToObj(period ->
+                                new BaseLoad(firstMillis + period * BaseLoad.PERIOD_MILLIS, drawBaseLoadWatts()))
                         .toList());
+    }
+
+    private long drawBaseLoadWatts() {
+        return profile == Profile.OVERLOAD ? random.drawInt(-12_000, 15_000) : random.drawInt(-5000, 8000);
+    }
+
+    /** An order's maximum power caps its device's minimum, so a minimum at the highest rating fixes the power. */
+    private long getMinPowerWatts() {
+        return switch (profile) {
+            case MINIMUM_POWER -> DeviceKind.EV.getDefaultMinPowerWatts();
+            case OVERLOAD -> MAX_RATING_WATTS;
+            case STANDARD, TIGHT -> 0;
+        };
     }
 
     private void enrolDevices(String feederId) {
@@ -123,9 +142,9 @@ public final class RandomWorkload {
                     feederId + "-home-" + random.drawInt(1, 3),
                     feederId,
                     DeviceKind.BATTERY,
-                    random.chooseInt(3000, 7000, 22_000),
-                    random.chooseInt(0, 5000, 11_000, 22_000),
-                    index == 1 && profile == Profile.MINIMUM_POWER ? DeviceKind.EV.getDefaultMinPowerWatts() : 0));
+                    random.chooseInt(3000, 7000, MAX_RATING_WATTS),
+                    random.chooseInt(0, 5000, 11_000, MAX_RATING_WATTS),
+                    index == 1 ? getMinPowerWatts() : 0));
         }
     }
 
@@ -179,7 +198,7 @@ public final class RandomWorkload {
                 drawTimeAfter(Math.max(startMillis, grid.getMarketMillis())),
                 random.drawInt(1, 25_000),
                 random.chooseElement(ServiceLevel.ALL),
-                random.drawChance(25) ? drawPrice() : OrderTerms.NO_LIMIT_PRICE);
+                random.drawChance(profile == Profile.OVERLOAD ? 50 : 25) ? drawPrice() : OrderTerms.NO_LIMIT_PRICE);
     }
 
     /** Returns a time up to four slots after {@code millis}, usually on a slot boundary. */

@@ -6,6 +6,7 @@ import static org.gridmarket.shard.TestGrid.ROOT_SHARD;
 
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.shard.TestGrid;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +61,8 @@ class FlowMergerTest {
         FlowStep step = new FlowStep();
         step.index = index;
         step.marketMillis = TestGrid.START_MILLIS + elapsedMillis;
-        step.addChange(feederId, SLOT_START_MILLIS, SLOT_START_MILLIS + TestGrid.SLOT_MILLIS, powerWatts);
+        step.addChange(
+                feederId, FillKind.FILL, SLOT_START_MILLIS, SLOT_START_MILLIS + TestGrid.SLOT_MILLIS, powerWatts);
         return step;
     }
 }

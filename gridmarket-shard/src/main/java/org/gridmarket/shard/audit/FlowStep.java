@@ -8,6 +8,7 @@ import java.util.Map;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.FillKind;
 
 /** What one log entry of one shard did to flows and limits. */
 final class FlowStep {
@@ -24,6 +25,7 @@ final class FlowStep {
     long index;
     long marketMillis;
     private final List<String> feederIds = new ArrayList<>();
+    private final List<FillKind> kinds = new ArrayList<>();
 
     /** The start, end and power of each schedule change. */
     private final LongArrayList changes = new LongArrayList();
@@ -32,14 +34,16 @@ final class FlowStep {
         for (int change = 0; change < event.getChangeCount(); change++) {
             addChange(
                     event.getFeederId(),
+                    event.getChangeKind(change),
                     event.getChangeStartMillis(change),
                     event.getChangeEndMillis(change),
                     event.getChangePowerWatts(change));
         }
     }
 
-    void addChange(String feederId, long startMillis, long endMillis, long powerWatts) {
+    void addChange(String feederId, FillKind kind, long startMillis, long endMillis, long powerWatts) {
         feederIds.add(feederId);
+        kinds.add(kind);
         changes.add(startMillis);
         changes.add(endMillis);
         changes.add(powerWatts);
@@ -57,6 +61,7 @@ final class FlowStep {
             if (startMillis >= fromMillis) {
                 flows.addChange(
                         feederIds.get(change),
+                        kinds.get(change),
                         startMillis,
                         changes.getLong(3 * change + 1),
                         changes.getLong(3 * change + 2));

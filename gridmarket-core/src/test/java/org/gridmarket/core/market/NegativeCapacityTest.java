@@ -1,0 +1,130 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
+
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes whose base load or margin alone exceeds a limit. The grid checks after each input that no fill adds to that. */
+class NegativeCapacityTest {
+    @ParameterizedTest
+    @CsvSource({"left, BUY", "left, SELL", "substation, BUY", "substation, SELL", "gsp, BUY", "gsp, SELL"})
+    void fillsExistOnlyWhileReliefCoversBaseLoad(String nodeId, Side side) {
+        int sign = side.getDirection().getSign();
+        Side oppositeSide = side == Side.BUY ? Side.SELL : Side.BUY;
+        TestGrid grid = createTree();
+        setBaseLoad(grid, nodeId, sign * 23_000L);
+        grid.runPriceRounds();
+        grid.place("a", TestOrder.of(side, 3500));
+
+        grid.place("b", TestOrder.of(oppositeSide, 1000));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        grid.amend("b", TestOrder.of(oppositeSide, 3500));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(sign * 2000);
+
+        setBaseLoad(grid, nodeId, sign * 28_000L);
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(-sign * 3500);
+    }
+
+    @Test
+    void sellerIsCurtailedBelowTheCoveringPowerOnceNoBuyRemains() {
+        TestGrid grid = createCoveredTree();
+
+        grid.setLimits("left", 20_000, 1000);
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(-1000);
+        assertThat(grid.getFlowWatts("right", 1)).isZero();
+    }
+
+    @Test
+    void sellerKeepsCoveringBaseLoadWhileAFeederThatMayBuyIsCutOff() {
+        TestGrid grid = createCoveredTree();
+        grid.cancel("c");
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("right");
+
+        grid.setLimits("left", 20_000, 0);
+        grid.runTicks(60);
+        grid.place("d", buy(3500));
+        assertThat(grid.getFlowWatts("substation", 1)).isLessThanOrEqualTo(-3000);
+        assertThat(grid.getChangeStatus("left").isPending()).isTrue();
+
+        grid.getNetwork().clearFaults();
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 1)).isZero();
+        assertThat(grid.getFlowWatts("right", 1)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"substation", "gsp"})
+    void pendingExportDeratingLendsTheReliefThatBaseLoadNeeds(String nodeId) {
+        TestGrid grid = createCoveredTree();
+        setBaseLoad(grid, "gsp", -23_000);
+        grid.runPriceRounds();
+
+        if (nodeId.equals("gsp")) {
+            grid.setLimits("gsp", 20_000, 0);
+        } else {
+            grid.apply(new Operation.SetMargin("substation", 43_000));
+        }
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 1)).isZero();
+        assertThat(grid.getFlowWatts("right", 1)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void marginAboveBothLimitsCurtailsFillsThatOffsetEachOther(String nodeId) {
+        TestGrid grid = createTree();
+        grid.place("a", buy(3500));
+        grid.place("b", sell(3500));
+
+        grid.apply(new Operation.SetMargin(nodeId, 21_000));
+
+        assertChangesBecomeEffective(grid);
+        assertThat(Direction.BOTH)
+                .allMatch(direction -> grid.getNode("left").getSoldWatts(TestGrid.toSlotMillis(1), direction) == 0);
+    }
+
+    private static void assertChangesBecomeEffective(TestGrid grid) {
+        grid.runTicks(120);
+
+        assertThat(grid.listMarketIds())
+                .noneMatch(id -> grid.getChangeStatus(id).isPending());
+        grid.finishAudit();
+    }
+
+    /** Returns a substation whose base load is 3 kW above its limit, with 7 kW sold on the left and 4 kW bought on the right. */
+    private static TestGrid createCoveredTree() {
+        TestGrid grid = createTree();
+        setBaseLoad(grid, "substation", 23_000);
+        grid.runPriceRounds();
+        grid.place("a", sell(3500));
+        grid.place("c", buy(3500));
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(4000);
+        return grid;
+    }
+
+    private static TestGrid createTree() {
+        return GridBuilder.describeTree(20_000, 20_000, 20_000).assignShards(4).build();
+    }
+}
