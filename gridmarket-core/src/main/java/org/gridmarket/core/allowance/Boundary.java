@@ -220,7 +220,25 @@ public final class Boundary {
             ownLimit = Math.min(Math.max(0, getAllowance(row)), capacity.getWatts(row));
         }
         boolean mandatory = (rows.get(row, Row.TERMS) & Signal.MANDATORY) != 0;
-        return mandatory ? Math.min(ownLimit, Math.max(0, getTarget(row))) : ownLimit;
+        if (!mandatory) {
+            return ownLimit;
+        }
+        int target = getTarget(row);
+        return Math.min(ownLimit, Math.max(target, mustCurtailBelowZero(row) ? capLowestFloor(row, target) : 0));
+    }
+
+    public boolean mustCurtailBelowZero(int row) {
+        return (rows.get(row, Row.TERMS) & Signal.BELOW_ZERO) != 0;
+    }
+
+    /** Limits a {@link Summary#LOWEST_FLOOR} of {@code row} to the flow that the opposite capacity can carry. */
+    long capLowestFloor(int row, long watts) {
+        return Math.min(0, Math.max(watts, -capacity.getWatts(Horizon.toOppositeRow(row))));
+    }
+
+    /** Reports the {@link Summary#LOWEST_FLOOR} of a feeder whose opposite fills give {@code reliefWatts}. */
+    public void reportLowestFloor(int row, long reliefWatts) {
+        link.setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(capLowestFloor(row, -reliefWatts)));
     }
 
     /** Returns the demand above which this market, and not an ancestor, is the constraint. */

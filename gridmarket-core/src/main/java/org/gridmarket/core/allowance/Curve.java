@@ -49,6 +49,10 @@ public final class Curve {
     /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
     public void publish(Boundary boundary, int row, boolean exact) {
         columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
+        columns[Summary.LOWEST_FLOOR] = columns[Summary.POSITION];
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            columns[Summary.LOWEST_FLOOR] -= columns[Summary.SOLD + level];
+        }
         applyCapacity(boundary, row);
         // A waiting release is reported however small it is.
         if (exact || passesDeadband(boundary, row) || queue.hasRelease()) {
@@ -61,6 +65,7 @@ public final class Curve {
         long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
+        columns[Summary.LOWEST_FLOOR] = boundary.capLowestFloor(row, columns[Summary.LOWEST_FLOOR]);
         for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }
@@ -75,6 +80,9 @@ public final class Curve {
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
     public boolean passesDeadband(Boundary boundary, int row) {
         boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];
+        if (fullySold && columns[Summary.LOWEST_FLOOR] != boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR)) {
+            return true;
+        }
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {
             if (columns[column] != boundary.getLink().getOutgoing(row, column)) {
                 return true;

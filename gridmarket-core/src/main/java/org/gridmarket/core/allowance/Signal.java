@@ -29,6 +29,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that adds to {@link #OVERLOADED} the order to curtail every fill in the row. */
     public static final int CURTAIL_ALL = 1 << 12;
 
+    /** The flag in {@link #TERMS} that extends {@link #MANDATORY} to a negative target. Otherwise the cut ends at zero. */
+    public static final int BELOW_ZERO = 1 << 13;
+
     private static final int OPEN = 1;
 
     private Signal() {}

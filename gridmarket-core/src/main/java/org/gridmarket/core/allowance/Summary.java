@@ -45,8 +45,11 @@ public final class Summary {
     /** The opposite flow that the subtree must keep for confirmed negative capacities of parents until the row is drained. */
     public static final int REQUIRED_RELIEF = DEADLOCK_COUNT + 1;
 
+    /** The flow, at most 0, to which the subtree can curtail without cutting the opposite fills that give relief. */
+    public static final int LOWEST_FLOOR = REQUIRED_RELIEF + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = REQUIRED_RELIEF + 1;
+    public static final int RELEASED = LOWEST_FLOOR + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

@@ -99,6 +99,10 @@ final class Curtailer {
     private long computeCrossedWatts(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long oppositeLimit = getLimitWatts(oppositeRow);
+        if (book.boundary.mustCurtailAll(row) && book.boundary.isAncestorDeadlocked(row)) {
+            // The grant for the opposite row may never come.
+            oppositeLimit = Math.min(oppositeLimit, book.boundary.getAllowance(oppositeRow));
+        }
         if (getLimitWatts(row) > oppositeLimit || getLimitWatts(row) + oppositeLimit >= 0) {
             return 0;
         }

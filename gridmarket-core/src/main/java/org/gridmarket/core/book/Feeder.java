@@ -223,6 +223,10 @@ public final class Feeder implements Allocator {
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
+            if (book.boundary.mustCurtailBelowZero(row)) {
+                // The order may rest on an outdated figure, and the parent must then cut elsewhere.
+                book.boundary.reportLowestFloor(row, book.positions.getReliefWatts(Horizon.toOppositeRow(row)));
+            }
             if (book.boundary.isAncestorOverloaded(row)) {
                 book.boundary.reportDrained(row, isDrained(row));
             }

@@ -80,8 +80,15 @@ final class SignalWriter {
 
         for (int index = 0; index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
-            children[index].setTerms(row, curtailing ? terms | Signal.MANDATORY : terms);
+            children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
         }
+    }
+
+    /** A negative target that only repeats the child's floor orders no cut, even if the child's position rises meanwhile. */
+    private static int computeCurtailmentFlags(Child child, int row) {
+        return child.getTarget(row) < Math.min(0, child.getSummary(row, Summary.FLOOR))
+                ? Signal.MANDATORY | Signal.BELOW_ZERO
+                : Signal.MANDATORY;
     }
 
     /**

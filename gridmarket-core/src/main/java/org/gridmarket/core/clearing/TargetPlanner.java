@@ -121,7 +121,7 @@ final class TargetPlanner {
     /** Returns the flow that remains when mandatory targets have cut all that they can. */
     long sumLowestFloors(int row) {
         return Arrays.stream(children)
-                .mapToLong(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
+                .mapToLong(child -> getLowestFloor(child, row))
                 .sum();
     }
 
@@ -146,9 +146,15 @@ final class TargetPlanner {
         Apportionment.interpolate(targets, upperBounds, limit);
     }
 
+    /** The relief that waiting curtailments will remove cannot offset a cut. */
+    private static long getLowestFloor(Child child, int row) {
+        long watts = child.getSummary(row, Summary.LOWEST_FLOOR) + child.getRequiredWatts(row);
+        return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
+    }
+
     private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
         long floor = child.getSummary(row, Summary.FLOOR);
-        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? 0 : floor;
+        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? getLowestFloor(child, row) : floor;
         for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             watts -= child.getSummary(row, Summary.SOLD + level);
         }
@@ -158,6 +164,6 @@ final class TargetPlanner {
         }
         // So is a cut that waits for headroom in the opposite direction.
         watts = Math.min(watts, floor - child.getRequiredWatts(Horizon.toOppositeRow(row)));
-        return Math.max(watts, Math.min(floor, 0));
+        return Math.max(watts, getLowestFloor(child, row));
     }
 }

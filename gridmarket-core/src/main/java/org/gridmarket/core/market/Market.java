@@ -224,7 +224,12 @@ final class Market {
     }
 
     void applyCapacityChange() {
-        boundary.getCapacity().recompute(allocator::invalidate);
+        boundary.getCapacity().recompute(row -> {
+            allocator.invalidate(row);
+            if (boundary.mustCurtailBelowZero(Horizon.toOppositeRow(row))) {
+                allocator.invalidate(Horizon.toOppositeRow(row));
+            }
+        });
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */

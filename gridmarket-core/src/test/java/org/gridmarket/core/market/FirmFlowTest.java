@@ -57,7 +57,6 @@ class FirmFlowTest {
     }
 
     @Test
-    @ExpectedFailure
     void bronzeBesideASellerIsCurtailedBeforeGold() {
         TestGrid grid = GridBuilder.describeTree(1_000_000, 300_000, 100_000).build();
         grid.place("d", sell(3500));

@@ -20,10 +20,10 @@ class NegativeCapacityTest {
     @ParameterizedTest
     @CsvSource({"left, BUY", "left, SELL", "substation, BUY", "substation, SELL", "gsp, BUY", "gsp, SELL"})
     void fillsExistOnlyWhileReliefCoversBaseLoad(String nodeId, Side side) {
-        int sign = side.getDirection().getSign();
+        long sign = side.getDirection().getSign();
         Side oppositeSide = side == Side.BUY ? Side.SELL : Side.BUY;
         TestGrid grid = createTree();
-        setBaseLoad(grid, nodeId, sign * 23_000L);
+        setBaseLoad(grid, nodeId, sign * 23_000);
         grid.runPriceRounds();
         grid.place("a", TestOrder.of(side, 3500));
 
@@ -35,7 +35,7 @@ class NegativeCapacityTest {
         grid.runPriceRounds();
         assertThat(grid.sumEnergyWh("a")).isEqualTo(sign * 2000);
 
-        setBaseLoad(grid, nodeId, sign * 28_000L);
+        setBaseLoad(grid, nodeId, sign * 28_000);
         assertChangesBecomeEffective(grid);
         assertThat(grid.sumEnergyWh("a")).isZero();
         assertThat(grid.sumEnergyWh("b")).isEqualTo(-sign * 3500);

@@ -334,7 +334,12 @@ final class ProgressChecker {
                 : device.device().maxExportWatts();
         long bookedWatts = sumBookedWatts(List.of(order), terms.side(), slot);
         long minWatts = Math.min(device.device().minPowerWatts(), Math.min(terms.maxPowerWatts(), ratingWatts));
-        long addedWatts = Math.max(MIN_USABLE_WATTS, minWatts - bookedWatts);
+        // A fill across the edge of the window waits for its release, so one on top of it needs the whole minimum.
+        boolean awaitsRelease = order.schedule().stream()
+                .anyMatch(fill -> toSlot(fill.startMillis()) == slot
+                        && (fill.startMillis() < terms.earliestStartMillis()
+                                || fill.endMillis() > terms.deadlineMillis()));
+        long addedWatts = Math.max(MIN_USABLE_WATTS, awaitsRelease ? minWatts : minWatts - bookedWatts);
         return endMillis - startMillis >= MIN_WINDOW_MILLIS
                 && bookedWatts + addedWatts <= terms.maxPowerWatts()
                 && sumBookedWatts(device.orders(), terms.side(), slot) + addedWatts <= ratingWatts;
