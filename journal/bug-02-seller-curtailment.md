@@ -1,8 +1,14 @@
-# A seller is curtailed and its buyer is not
+# A seller was curtailed and its buyer was not
 
-**Open.** Found by an independent test of limits and curtailment.
-
-- **Symptom:** with 13 kW of base load under a 10 kW substation, derating the seller's feeder leaves a flow of 13 kW, and `audit` passes.
-- **Cause:** `Boundary.getSafeLimit` and `getCurtailmentLimit` clamp a negative capacity to zero, as do the audit's `NodeCapacity` and the tests' `NodeModel`.
-- **Fix:** none yet. The safe limit may rise to zero only once the subtree has no fill in that direction and can make none.
-- **Test:** `FirmFlowTest.buyerIsCurtailedWithTheSellerThatCoversBaseLoad`, an expected failure.
+- **Found by:** An independent test of limits and curtailment.
+- **Symptom:** With 13 kW of base load under a 10 kW substation, derating the seller's feeder left a flow of 13 kW, and `audit` passed.
+- **Cause:** `Boundary` clamped a negative capacity to zero when it granted headroom to a curtailment. The audit's `NodeCapacity` and the
+  tests' `NodeModel` had the same clamp.
+- **Fix:** Relief must cover a confirmed negative capacity until the row is *drained*: the subtree has no fill in it and can make none.
+  A parent signals `OVERLOADED` with a new stop version, and each child echoes that version once it is drained. An echo of an earlier
+  version counts for nothing, so a delayed summary cannot free the relief. A pending derating in the other direction lends the relief
+  that the subtree needs on top of its 1 kW, or the buyers could never go first.
+- **Test:** `FirmFlowTest.buyerIsCurtailedWithTheSellerThatCoversBaseLoad`, `NegativeCapacityTest` and `FlowAuditTest`. With the corrected
+  `NodeModel` and without the fix, the first fails, as do 271 of the 300 standard seeds of `FaultSimulationTest`.
+- **Cost:** Two columns in a summary and one in a signal. The seller's derating stays pending while a feeder that may buy is cut off.
+  `ProgressChecker` now counts a negative capacity in the size of a turn, because a turn above it would break that limit.

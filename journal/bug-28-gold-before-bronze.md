@@ -1,8 +1,11 @@
-# A derating curtails gold and spares bronze
+# A derating curtailed gold and spared bronze
 
-**Open.** Found by an independent test of limits and curtailment.
-
-- **Symptom:** a bronze buy that a sell on its own feeder offsets stays firm, while gold on another feeder is cut.
-- **Cause:** `TargetPlanner.computeCurtailedFloor` never cuts a floor below zero.
-- **Fix:** none yet. A summary needs the lowest floor that the subtree's opposite capacities allow.
-- **Test:** `FirmFlowTest.bronzeBesideASellerIsCurtailedBeforeGold`, an expected failure.
+- **Found by:** An independent test of limits and curtailment.
+- **Symptom:** A bronze buy that a sell on its own feeder offset stayed firm, while gold on another feeder was cut.
+- **Cause:** `TargetPlanner.computeCurtailedFloor` never cut a floor below zero.
+- **Fix:** A summary reports the lowest floor that the subtree's opposite capacities allow, and a mandatory target may go down to it. The
+  flag `BELOW_ZERO` tells such an order from a target that only repeats a negative floor. Relief that a waiting curtailment will remove
+  does not count: without that, two cases of `CurtailmentDeadlockTest` never finish.
+- **Test:** `FirmFlowTest.bronzeBesideASellerIsCurtailedBeforeGold`, which fails without the fix, and
+  `bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows`.
+- **Cost:** One column in a summary. Such a cut may need a grant in the opposite direction first.

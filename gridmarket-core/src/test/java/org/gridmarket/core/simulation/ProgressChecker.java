@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.Invariant;
@@ -63,6 +64,9 @@ final class ProgressChecker {
     private final long strandedWatts;
     private final List<Violation> violations = new ArrayList<>();
 
+    /** The end of an overload takes a few ticks to reach the feeders. */
+    private Map<String, MarketDetail> marketsOneSecondAgo = Map.of();
+
     private record Violation(Invariant invariant, long stepWatts, Supplier<String> message) {
         long computeTimeoutSeconds() {
             return stepWatts == 0 || stepWatts >= MIN_STEP_WATTS
@@ -81,6 +85,7 @@ final class ProgressChecker {
         long timeoutSeconds = TIMEOUT_SECONDS;
         long lastUnstableSecond = 0;
         for (long seconds = 1; seconds <= lastUnstableSecond + STABLE_SECONDS; seconds++) {
+            marketsOneSecondAgo = grid.getMarkets();
             List<RecordedEvent> events = runSecond();
             violations.clear();
             checkChanges();
@@ -439,8 +444,8 @@ final class ProgressChecker {
             long expectedWh = Units.computeEnergyWh(unsoldWatts, (endMillis - grid.getMarketMillis()) / 1000);
             if (market.childIds().isEmpty()
                     && expectedWh > 0
-                    && !isOverloaded(marketId, marketsBeforeCut)
-                    && !isOverloaded(marketId, grid.getMarkets())) {
+                    && Stream.of(marketsOneSecondAgo, marketsBeforeCut, grid.getMarkets())
+                            .noneMatch(markets -> isOverloaded(marketId, markets))) {
                 grid.enrolDevice(TestGrid.createDevice(marketId + "-probe", marketId));
                 RecordedEvent decision = grid.place(
                         marketId + "-probe", buy(50_000).withPower(100_000).withWindow(0, endMillis));

@@ -163,6 +163,7 @@ class UpgradeTest {
             awaitCondition()
                     .until(() -> getText(cluster, "/v1/homes/north-2-home-0/statement")
                             .contains("upgraded"));
+            awaitCondition().until(() -> !hasStoredOverload(cluster));
             cluster.takeFinalSnapshots();
         }
         assertThat(Audit.checkCluster(clusterDirectory).violations().listExamples())
@@ -170,6 +171,15 @@ class UpgradeTest {
         Replay.writeResults(clusterDirectory, directory.resolve("replayed"));
         checkSettlement(Files.readString(directory.resolve("replayed/settlement.csv")));
         assertThat(directory.resolve("replayed/fills.csv")).content().contains("morning", "curtail", "upgraded");
+    }
+
+    /** Returns whether the buy that rules version 2 kept below a derating still has more than the 2 kWh that fit. */
+    private static boolean hasStoredOverload(LocalCluster cluster) throws Exception {
+        return MAPPER.readTree(getText(cluster, "/v1/devices/south-1-home-2-ev"))
+                .get("orders")
+                .valueStream()
+                .anyMatch(order -> order.get("orderId").asText().equals("overload-58")
+                        && order.get("filledKwh").asDouble() > 2);
     }
 
     /** Checks the slots that had closed before the upgrade. */
@@ -192,7 +202,7 @@ class UpgradeTest {
     }
 
     /**
-     * Compares two responses. This release may add fields. Its rules may also fill a queued order at once, which adds events, and
+     * Compares two responses. This release may add fields. Its rules may also fill or curtail an order at once, which adds events, and
      * changes the totals and the lines and schedules of that order; {@code ReleasedStateTest} compares those before the first tick.
      */
     private static void assertContains(String path, JsonNode actual, JsonNode expected) {
@@ -210,9 +220,15 @@ class UpgradeTest {
             }
         } else if (path.matches(".*/last(Event)?Sequence")) {
             assertThat(actual.asLong()).as(path).isGreaterThanOrEqualTo(expected.asLong());
+        } else if (path.endsWith("/events/cursor") && parseSequence(actual) > parseSequence(expected)) {
+            assertThat(actual.asText()).as(path).matches("\\d+@\\d+");
         } else if (!path.matches(".*/(statement/(energyKwh|amountGbp)|orders/\\d+/(schedule|status|filledKwh))")) {
             assertThat(actual).as(path).isEqualTo(expected);
         }
+    }
+
+    private static long parseSequence(JsonNode cursor) {
+        return Long.parseLong(cursor.asText().replaceFirst("@.*", ""));
     }
 
     private static List<LogEntry> readEntries(Path clusterDirectory) throws IOException {
