@@ -20,5 +20,5 @@ in a partition. A node that never had a forecast has no load of its own. The aud
 
 ## Limits
 
-A node whose only forecasts are low is assumed to stay low. Release 0.1.0 stored a gap between two forecasts as zero, so after an
-upgrade only the gaps outside its stored range are covered.
+A node whose only forecasts are low is assumed to stay low. Release 0.1.0 stored a gap between two forecasts as zero; see
+[bug 13](bug-13-stored-forecast-gap.md).

@@ -79,7 +79,11 @@ final class PublishedLoads {
             long firstPeriod = codec.transfer(0L);
             // Version 1 stores the values twice, as both ends of a range.
             codec.transfer(new long[0]);
-            return new PublishedLoads(new HalfHourSeries(firstPeriod, codec.transfer(new long[0]), MISSING));
+            // It also stores a gap as 0, so any 0 may be one.
+            long[] values = Arrays.stream(codec.transfer(new long[0]))
+                    .map(value -> value == 0 ? MISSING : value)
+                    .toArray();
+            return new PublishedLoads(new HalfHourSeries(firstPeriod, values, MISSING));
         }
         return new PublishedLoads(watts.transfer(codec));
     }

@@ -2,9 +2,11 @@ package org.gridmarket.core.allowance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
 import org.junit.jupiter.api.Test;
 
 class ForecastTest {
@@ -21,6 +23,26 @@ class ForecastTest {
         assertThat(forecast.getFlowWatts(0, Direction.IMPORT)).isEqualTo(6000);
         assertThat(forecast.getPendingWatts(0, Direction.IMPORT)).isEqualTo(4000);
         assertThat(forecast.getPendingWatts(0, Direction.EXPORT)).isEqualTo(500);
+    }
+
+    @Test
+    void gapThatFormatVersionOneStoredAsZeroIsMissing() {
+        Codec writer = Codec.createWriter();
+        long[] storedWatts = {6000, 0, -3000};
+        writer.transfer(0L);
+        writer.transfer(storedWatts);
+        writer.transfer(storedWatts);
+        byte[] bytes = writer.drainToArray();
+        // The first byte is the format version, as a zigzag varint.
+        bytes[0] = 2;
+
+        LoadRange range = PublishedLoads.NONE
+                .transfer(Codec.createReader(ByteBuffer.wrap(bytes)))
+                .toRange(0);
+
+        assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
+        assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.EXPORT)).isEqualTo(3000);
+        assertThat(range.getFlowWatts(0, Direction.EXPORT)).isEqualTo(-6000);
     }
 
     @Test
