@@ -38,6 +38,7 @@ final class Book {
     final DepthWait depthWait = new DepthWait(this);
     final DepthWait releaseWait = new DepthWait(this);
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
+    final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
     final Offers offers;
 
@@ -192,6 +193,7 @@ final class Book {
     }
 
     void closeSlot() {
+        fillCloser.closeSlot();
         slices.closeSlot();
         depthWait.closeSlot();
         releaseWait.closeSlot();
@@ -232,6 +234,7 @@ final class Book {
         maker.transfer(codec);
 
         offers.transfer(codec);
+        fillCloser.transfer(codec);
         codec.transferBits(changedRows);
         codec.transferBits(urgentRows);
         curveTimer.transfer(codec);
@@ -253,6 +256,7 @@ final class Book {
                 horizon,
                 quotes,
                 positions,
+                fillCloser,
                 slices,
                 depthWait,
                 changedRows,

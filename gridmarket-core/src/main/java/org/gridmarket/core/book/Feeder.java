@@ -24,6 +24,7 @@ public final class Feeder implements Allocator {
     private final Horizon horizon;
     private final ScanTimer curveTimer;
     private final ScanTimer queueTimer;
+    private final Trader trader;
     private final Matcher matcher;
     private final Releaser releaser;
     private final OrderCloser closer;
@@ -57,7 +58,7 @@ public final class Feeder implements Allocator {
         horizon = boundary.getHorizon();
         curveTimer = book.curveTimer;
         queueTimer = book.queueTimer;
-        Trader trader = new Trader(book);
+        trader = new Trader(book);
         releaser = new Releaser(book, trader);
         matcher = new Matcher(book, trader);
         closer = new OrderCloser(book, trader);
@@ -220,6 +221,7 @@ public final class Feeder implements Allocator {
 
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
+        book.fillCloser.closeFills(trader, clock.getMarketMillis() / 1000);
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
@@ -285,7 +287,7 @@ public final class Feeder implements Allocator {
                 || book.releaseWait.isWaiting()
                 || releaser.isRetryDue()
                 || !book.urgentRows.isEmpty();
-        return busy ? 0 : closer.getNextExpiryMillis();
+        return busy ? 0 : Math.min(closer.getNextExpiryMillis(), book.fillCloser.getNextEndMillis());
     }
 
     /** Returns the steady time from which {@link #report} or {@link #allocate} reads the queue, if the budget allows. */

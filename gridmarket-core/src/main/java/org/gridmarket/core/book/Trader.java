@@ -319,6 +319,7 @@ final class Trader {
     void commit(int order) {
         book.excludeFromCache(order);
         orders.storeSchedule(order, schedule);
+        book.fillCloser.trackFills(schedule);
         boolean queued = orders.getUnfilledWh(order) > 0
                 && !orders.isCancelled(order)
                 && !book.devices.isRemoved(orders.getDevice(order));

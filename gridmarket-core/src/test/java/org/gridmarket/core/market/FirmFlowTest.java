@@ -7,13 +7,14 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which fills are firm where base load, sells or ended fills change the flow under a limit. */
 class FirmFlowTest {
@@ -71,8 +72,28 @@ class FirmFlowTest {
         assertThat(grid.sumEnergyWh("c")).isEqualTo(1500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100000, 3500, 1500", "1000, 2000, 3000"})
+    void bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows(long importWatts, long goldWh, long bronzeWh) {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 300_000, 100_000)
+                .assignShards(4)
+                .build();
+        grid.place("d", buy(3500));
+        grid.place("a", sell(3500).withLevel(ServiceLevel.GOLD));
+        grid.place("c", sell(3500).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+        grid.setLimits("right", importWatts, 100_000);
+
+        grid.setLimits("gsp", 1_000_000, 3000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(-goldWh);
+        assertThat(grid.sumEnergyWh("c")).isEqualTo(-bronzeWh);
+        assertThat(grid.sumEnergyWh("d")).isEqualTo(3500);
+    }
+
     @Test
-    @ExpectedFailure
     void endedFillReturnsItsHeadroom() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
         grid.enrolDevice(new Device("fixed", "home", "feeder", DeviceKind.BATTERY, 7000, 7000, 7000));
@@ -82,6 +103,25 @@ class FirmFlowTest {
         grid.advanceTo(toSlotMillis(0) + 15 * MINUTE_MILLIS);
 
         assertThat(grid.getFlowWatts("feeder", 0)).isEqualTo(7000);
+    }
+
+    @Test
+    void fillBookedAheadReturnsItsHeadroomWhenItEnds() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 10_000, 100_000)
+                .assignShards(4)
+                .build();
+        grid.enrolDevice(new Device("fixed", "home", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
+        grid.place("fixed", buy(99));
+        grid.runPriceRounds();
+        grid.place("c", buy(3500).withPower(7000));
+        grid.advanceTo(toSlotMillis(1));
+        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(3000);
+
+        grid.advanceTo(toSlotMillis(1) + MINUTE_MILLIS);
+
+        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(7000);
+        grid.finishAudit();
     }
 
     /** Returns a 10 kW substation with 13 kW of base load. */

@@ -1,0 +1,71 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
+
+/** Returns the headroom of the fills that end inside the running slot, whose orders nothing else may visit until later. */
+final class FillCloser {
+    private static final long NO_END_SECOND = Limits.MAX_TIME_MILLIS / 1000;
+
+    private final Book book;
+
+    /** No fill ends inside the running slot before this second. It is 0 until the slot's schedules have been read. */
+    private long nextEndSecond;
+
+    FillCloser(Book book) {
+        this.book = book;
+    }
+
+    long getNextEndMillis() {
+        return nextEndSecond * 1000;
+    }
+
+    /** Notes when the fills of {@code schedule} end. */
+    void trackFills(Schedule schedule) {
+        nextEndSecond = Math.min(nextEndSecond, findFirstEnd(schedule));
+    }
+
+    private long findFirstEnd(Schedule schedule) {
+        long slotEndSecond = book.horizon.getEndSecond(0);
+        long endSecond = NO_END_SECOND;
+        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < slotEndSecond; fill++) {
+            if (schedule.getEnd(fill) > book.horizon.getStartSecond(0) && schedule.getEnd(fill) < slotEndSecond) {
+                endSecond = Math.min(endSecond, schedule.getEnd(fill));
+            }
+        }
+        return endSecond;
+    }
+
+    /** Drops the fills that have ended at or before {@code second}. */
+    void closeFills(Trader trader, long second) {
+        if (second < nextEndSecond) {
+            return;
+        }
+        nextEndSecond = NO_END_SECOND;
+        book.prefetchOrdersAndSchedules();
+        for (int order = 0; order < book.orders.getRowCount(); order++) {
+            if (!book.orders.isLive(order)) {
+                continue;
+            }
+            book.orders.loadSchedule(order, book.workspace.schedule);
+            long endSecond = findFirstEnd(book.workspace.schedule);
+            if (endSecond <= second) {
+                trader.begin(order);
+                trader.commit(order);
+            } else {
+                nextEndSecond = Math.min(nextEndSecond, endSecond);
+            }
+        }
+    }
+
+    void closeSlot() {
+        nextEndSecond = 0;
+    }
+
+    void transfer(Codec codec) {
+        if (codec.getVersion() > 2) {
+            nextEndSecond = codec.transfer(nextEndSecond);
+        }
+    }
+}
