@@ -64,7 +64,7 @@ final class Capacities implements Consumer<Observation> {
         return List.copyOf(pathsByNodeId.get(nodeId));
     }
 
-    /** The result includes zero, because base load alone may exceed a limit. */
+    /** The result excludes zero where base load alone exceeds a limit. */
     FlowRange getPermittedFlow(String nodeId, long slotMillis) {
         FlowRange baseLoad = subtreesByNodeId.get(nodeId).stream()
                 .map(id -> getValues(Kind.BASE_LOAD, id, slotMillis))
@@ -73,8 +73,8 @@ final class Capacities implements Consumer<Observation> {
         long importWatts = getValues(Kind.IMPORT_LIMIT, nodeId, slotMillis).maximumWatts();
         long exportWatts = getValues(Kind.EXPORT_LIMIT, nodeId, slotMillis).maximumWatts();
         return FlowRange.ofLimits(
-                Math.max(0, importWatts - baseLoad.minimumWatts() - marginWatts),
-                Math.max(0, exportWatts + baseLoad.maximumWatts() - marginWatts));
+                importWatts - baseLoad.minimumWatts() - marginWatts,
+                exportWatts + baseLoad.maximumWatts() - marginWatts);
     }
 
     @Override

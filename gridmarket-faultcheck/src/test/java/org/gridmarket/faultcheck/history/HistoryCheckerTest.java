@@ -73,6 +73,18 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsABuyBelowANodeThatBaseLoadOverloads() {
+        assertThat(checkHistory(
+                        new Observation.SettingsLoaded(
+                                Map.of(new Setting(Setting.Kind.BASE_LOAD, "root", SLOT_MILLIS), 1300L)),
+                        createDelivery("a", 1, -200),
+                        new Observation.RunEnded(SLOT_MILLIS + 1)))
+                .isEmpty();
+        assertThat(checkHistory(createDelivery("b", 1, 1), new Observation.RunEnded(SLOT_MILLIS + 1)))
+                .containsExactly(Promise.LIMITS);
+    }
+
+    @Test
     void appliesLowerLimitOnlyOnceItIsEffective() {
         Map<Setting, Long> limit = Map.of(new Setting(Setting.Kind.IMPORT_LIMIT, "root", SLOT_MILLIS), 500L);
         Observation.ChangeSent call = new Observation.ChangeSent(1, "node-1", "", limit, 1);
