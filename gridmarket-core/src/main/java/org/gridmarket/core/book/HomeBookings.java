@@ -121,6 +121,11 @@ final class HomeBookings {
         return floors;
     }
 
+    /** Counts {@code watts} of the siblings' power as released, in every slot, until the next {@link #load}. */
+    void assumeSiblingRelease(int watts) {
+        ratingWatts += watts;
+    }
+
     /** Returns the most power that the order may hold in {@code slot}, given its device's other orders. */
     int getMaxWatts(int slot) {
         return siblingLoad == null ? usableWatts : (int) IntegerMath.clamp(getFreeRatingWatts(slot), 0, usableWatts);
