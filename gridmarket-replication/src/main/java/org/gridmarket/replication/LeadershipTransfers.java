@@ -114,7 +114,7 @@ final class LeadershipTransfers {
         CoreAvailability.OF_THIS_PROCESS.sampleIfDue(nowNanos);
         Progress progress = getProgress();
         if (!node.isLeader(false)) {
-            driver.reportEndedTerm();
+            driver.reportEndedTerm(context.storage().getTerm());
             long completedIndex = Math.max(
                     progress.completedIndex(), driver.getDeferredApply().getLastIndex());
             backoff.recordFollowerProgress(

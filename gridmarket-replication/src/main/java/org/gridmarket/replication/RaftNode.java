@@ -63,6 +63,7 @@ final class RaftNode<C> {
         this.endpoint = new RaftEndpoint(context, node, gate, stateMachine::getStandbyNodeId, this::hasDeferredEntries);
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
+        context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
         this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag(), backoff);
     }

@@ -119,9 +119,9 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     }
 
     /** Tells the state machine if a later term has begun, and the apply thread has yet to reach that event. */
-    void reportEndedTerm() {
+    void reportEndedTerm(long currentTerm) {
         long term = leaderTerm;
-        if (leading && term < context.storage().getTerm()) {
+        if (leading && term < currentTerm) {
             stateMachine.onTermEnd(term);
         }
     }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.VoteState;
 
@@ -17,6 +18,7 @@ public final class VoteFile {
 
     private final Path file;
     private volatile VoteState state;
+    private volatile LongConsumer termListener = term -> {};
 
     VoteFile(Path file) throws IOException {
         this.file = file;
@@ -32,8 +34,14 @@ public final class VoteFile {
         return state;
     }
 
+    /** Sets the listener that receives each term before its write, which a slow disk can block for seconds. */
+    public void setTermListener(LongConsumer listener) {
+        termListener = listener;
+    }
+
     /** Stores {@code term} and {@code votedFor}, which is empty for no vote. */
     public synchronized void saveVote(long term, String votedFor) throws IOException {
+        termListener.accept(term);
         VoteState updated =
                 state.toBuilder().setTerm(term).setVotedFor(votedFor).build();
         Files.write(file, encodeSector(updated), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);

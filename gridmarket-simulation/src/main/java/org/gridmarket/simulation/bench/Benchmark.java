@@ -58,7 +58,7 @@ public final class Benchmark implements AutoCloseable {
     private final List<OperatorScript.Step> script;
     private final OperatorDriver operatorDriver;
     private final List<BenchClient> clients = new ArrayList<>();
-    private final Violations violations = new Violations();
+    private final Violations violations;
     private final Map<Total, Long> totals = new EnumMap<>(Total.class);
 
     public Benchmark(
@@ -72,6 +72,7 @@ public final class Benchmark implements AutoCloseable {
         this.partition = partition;
         this.cluster = cluster;
         this.progressListener = progressListener;
+        violations = new Violations(example -> progressListener.accept("Violation of " + example));
         operator = GridClient.create(ClientOptions.of(cluster).withTimeout(OPERATOR_TIMEOUT));
         script = OperatorScript.listSteps(scenario, workload);
         operatorDriver = new OperatorDriver(operator, partition.number() == 1 ? script : List.of(), progressListener);
