@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -55,9 +57,50 @@ final class Crosser {
             } else if (watts > 0) {
                 execute(candidates.get(exportIndex), slot, start, -watts);
                 execute(candidates.get(importIndex), slot, start, watts);
+                // A release can raise its partner's request again, so each pair trades only once.
+                importIndex += importWatts == watts ? 1 : 0;
+                exportIndex += exportWatts == watts ? 1 : 0;
             }
             importIndex += importWatts <= 0 ? 1 : 0;
             exportIndex += exportWatts <= 0 ? 1 : 0;
+        }
+        IntSet firstSiblings = new IntOpenHashSet(0);
+        candidates.retainAll(order -> orders.isReleasePending(order) && orders.hasSiblings(order));
+        for (int index = 0; index < candidates.size(); index++) {
+            int firstSibling = orders.getFirstSibling(candidates.get(index));
+            if (firstSiblings.add(firstSibling)) {
+                crossSiblings(firstSibling, slot, start);
+            }
+        }
+    }
+
+    /** Pairs a device's remaining releases with its queued orders, which wait for the rating that those releases hold. */
+    private void crossSiblings(int firstSibling, int slot, long start) {
+        int releasing = firstSibling;
+        int queued = firstSibling;
+        while (releasing != OrderTable.NONE && queued != OrderTable.NONE) {
+            long releasedWatts = computeReleasedWatts(releasing, start);
+            if (releasedWatts == 0) {
+                releasing = orders.getNextSibling(releasing);
+                continue;
+            }
+            int sign = orders.getDirection(queued).getSign();
+            int watts = computeReleasedWatts(queued, start) > 0
+                    ? 0
+                    : (int) Math.min(releasedWatts, computeAddedWatts(queued, slot, (int) releasedWatts));
+            boolean crosses = watts > 0
+                    && computeAddedWatts(queued, slot, watts) >= watts
+                    && !fallsBelowMinimum(releasing, start, -sign * watts)
+                    && !fallsBelowMinimum(queued, start, sign * watts);
+            if (crosses) {
+                execute(releasing, slot, start, -sign * watts);
+                execute(queued, slot, start, sign * watts);
+            }
+            if (crosses && watts == releasedWatts) {
+                releasing = orders.getNextSibling(releasing);
+            } else {
+                queued = orders.getNextSibling(queued);
+            }
         }
     }
 
@@ -69,12 +112,15 @@ final class Crosser {
 
     /** Returns the signed change in import, from {@code start} to the slot's end, that the order waits to make. */
     private long computeImportChange(int order, int slot, long start) {
-        long releasedWatts = orders.isReleasePending(order) ? computeReleasedWatts(order, start) : 0;
+        long releasedWatts = computeReleasedWatts(order, start);
         return orders.getDirection(order).getSign()
-                * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot));
+                * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot, 0));
     }
 
     private long computeReleasedWatts(int order, long start) {
+        if (!orders.isReleasePending(order)) {
+            return 0;
+        }
         ReleasePlan plan = book.workspace.releasePlan;
         plan.compute(orders, order, book.readSchedule(order));
         int fill = schedule.findFirstEndingAfter(start);
@@ -83,7 +129,8 @@ final class Crosser {
                 : 0;
     }
 
-    private long computeAddedWatts(int order, int slot) {
+    /** Returns the power that the order would add in {@code slot} once its siblings have released {@code freedWatts}. */
+    private long computeAddedWatts(int order, int slot, int freedWatts) {
         if (!orders.isQueued(order)
                 || book.isOverloaded(Horizon.toRow(slot, orders.getDirection(order)))
                 || !book.coversRestOfSlot(order, slot)
@@ -93,6 +140,7 @@ final class Crosser {
         }
         book.readSchedule(order);
         book.workspace.homeBookings.load(book, order);
+        book.workspace.homeBookings.assumeSiblingRelease(freedWatts);
         return matcher.computeCrossableWatts(order, slot);
     }
 

@@ -40,7 +40,8 @@ class SiblingCrossingTest {
         }
         TestOrder second = first.withPower(RATING_WATTS);
         deviceIds.forEach(deviceId -> grid.submit(deviceId, Action.PLACE, "second", second, Command.NO_QUOTE));
-        deviceIds.forEach(deviceId -> assertThat(grid.cancel(deviceId).pendingReleaseWh()).isPositive());
+        deviceIds.forEach(
+                deviceId -> assertThat(grid.cancel(deviceId).pendingReleaseWh()).isPositive());
         grid.setLimits("feeder", side == Side.SELL ? headroomWatts : 0, side == Side.BUY ? headroomWatts : 0);
 
         grid.runPriceRounds();
@@ -48,7 +49,8 @@ class SiblingCrossingTest {
         for (String deviceId : deviceIds) {
             assertThat(grid.listEvents(deviceId).size()).isLessThanOrEqualTo(MAX_EVENT_COUNT_PER_DEVICE);
             assertThat(getLastEvent(grid, deviceId, TestGrid.ORDER_ID).status()).isEqualTo(OrderStatus.CANCELLED);
-            assertThat(getLastEvent(grid, deviceId, TestGrid.ORDER_ID).filledWh()).isZero();
+            assertThat(getLastEvent(grid, deviceId, TestGrid.ORDER_ID).filledWh())
+                    .isZero();
             assertThat(getLastEvent(grid, deviceId, "second").filledWh()).isGreaterThan(RATING_WATTS / 2 - 5);
         }
         grid.finishAudit();
