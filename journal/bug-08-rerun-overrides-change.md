@@ -11,4 +11,5 @@
 - **Cost.** A load sends each margin and limit in its own call. An overdue limit event is skipped whole if an operator's later limit overlaps
   it. What earlier releases sent counts as an operator's change.
 - **Limit.** A change that has left the shard's record, which has 16,384 entries, no longer protects its value. Refusing every row older
-  than the record would end the documented reload of `supply.csv`. A load still republishes `base_load.csv`, whose rows have no time.
+  than the record would end the documented reload of `supply.csv`; `EvictedChangeTest` has the expected failure.
+  A load still republishes `base_load.csv`, whose rows have no time.

@@ -9,6 +9,7 @@
   not planned ahead, so a client that posts its present limit repeatedly behaves as before. A removal that selects nothing, beside
   a limit with the same remaining period, is refused. The dialog ignores a second click, never reuses a Remove button, and asks
   before it raises a limit. `audit` follows the new rule.
-- **Tests.** `OverlappingLimitsTest` and `LimitDialogTest`. Both fail without the fix.
+- **Tests.** `OverlappingLimitsTest`, `LimitScheduleTest` and `LimitDialogTest`. Each fails without the fix.
 - **Cost.** Eight bytes per stored limit. Raising or removing a planned limit that has begun needs its start, or `replace`. Older
-  snapshots lack the requested start, so a limit that began before the upgrade counts as unplanned.
+  snapshots lack the requested start, so a limit that began before the upgrade counts as planned if it starts on a whole
+  second. It first counted as unplanned, and an independent test of the upgrade deleted an outage that way.

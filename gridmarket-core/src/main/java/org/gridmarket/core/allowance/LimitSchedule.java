@@ -193,9 +193,13 @@ final class LimitSchedule {
                 : inferEntry(limit, nowMillis);
     }
 
-    /** Versions 1 and 2 store no requested start, so only a limit that has not begun is known to be planned. */
+    /**
+     * Versions 1 and 2 store no requested start. They replaced a past start by the market time, which is rarely a whole
+     * second, and to err toward planned only keeps a restriction.
+     */
     private static Entry inferEntry(ScheduledLimit limit, long nowMillis) {
-        return new Entry(limit, limit.startMillis() > nowMillis ? limit.startMillis() : 0);
+        boolean isPlanned = limit.startMillis() > nowMillis || limit.startMillis() % 1000 == 0;
+        return new Entry(limit, isPlanned ? limit.startMillis() : 0);
     }
 
     /** Version 1 stores only the steps. Each one that differs from the rating becomes an entry. */
