@@ -153,7 +153,7 @@ public final class BookQueries {
                     && book.boundary.isOpen(row)
                     && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
                 long watts = Math.min(
-                        requests.getUnusedWatts(book, slot),
+                        requests.getUnusedWatts(book, order, slot),
                         Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
                 wattsByRow[row] += requests.addRequest(book, order, slot, watts);
             }

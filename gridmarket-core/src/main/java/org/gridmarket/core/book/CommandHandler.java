@@ -31,6 +31,7 @@ final class CommandHandler {
     }
 
     void decide(int device, Command command) {
+        book.offers.closeReachedRows();
         book.devices.consumeCommandSequence(device);
         int order = orders.find(device, command.orderId());
         RefusalReason refusal = findRefusal(device, order, command);

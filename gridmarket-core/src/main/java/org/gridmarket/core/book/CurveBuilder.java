@@ -211,7 +211,7 @@ final class CurveBuilder {
             slot = rankedEndSlot;
         }
         long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
-        if (slot >= endSlot || windowSeconds <= 0) {
+        if (slot >= endSlot || windowSeconds <= 0 || orders.isBelowMinimum(order, orders.getUsableWatts(order))) {
             return;
         }
         long watts = Math.min(
@@ -242,7 +242,7 @@ final class CurveBuilder {
         }
         for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
             long watts = deviceRequests.addRequest(
-                    book, order, slot, Math.min(maxWatts, deviceRequests.getUnusedWatts(book, slot)));
+                    book, order, slot, Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot)));
             if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
                 addRequest(ranker, order, slot, watts);
             } else {

@@ -56,8 +56,9 @@ final class DeviceRequests {
     }
 
     /** Returns the power that the loaded order can add in {@code slot} to its highest fill there. */
-    long getUnusedWatts(Book book, int slot) {
-        return Math.max(0, book.workspace.homeBookings.getMaxWatts(slot) - heldWatts[slot]);
+    long getUnusedWatts(Book book, int order, int slot) {
+        int maxWatts = book.workspace.homeBookings.getMaxWatts(slot);
+        return book.orders.isBelowMinimum(order, maxWatts) ? 0 : Math.max(0, maxWatts - heldWatts[slot]);
     }
 
     /** Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave. */

@@ -331,6 +331,8 @@ final class Matcher {
         for (; slot < endSlot; slot = offers.findOpenSlot(slot + 1, endSlot, direction, level, deferred)) {
             if (evaluator.evaluateSlot(slot, deferred) == Explanation.Constraint.NONE) {
                 slots.add(slot, evaluator.getCost());
+            } else if (evaluator.cannotReachMinimum(slot, Horizon.toRow(slot, direction))) {
+                offers.awaitMinimum(Horizon.toRow(slot, direction), level, orders.getMinWatts(order));
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
@@ -21,7 +22,7 @@ import org.gridmarket.core.time.Horizon;
  * What each row offers an order now: its marginal cost, and the service levels that can book it.
  *
  * <p>While anything waits, a row that has been full reopens only in a pass over the queue. Freed headroom therefore goes
- * to the highest rank, and not to whoever sends the next command.
+ * to the highest rank, and not to whoever sends the next command. So does a row that has had too little for an order's minimum power.
  */
 final class Offers {
     /** The bits of a row's state that hold the number of service levels, from gold, that can book. */
@@ -29,6 +30,7 @@ final class Offers {
 
     private static final int ADVANCE_LIMITED = 4;
     private static final int SMALL_HEADROOM = 8;
+    private static final int MINIMUM_AWAITED = 16;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -58,6 +60,11 @@ final class Offers {
     /** The rows in which a queued order may now get something. */
     private final BitSet improvedRows = new BitSet();
 
+    /** By row with {@link #MINIMUM_AWAITED}, the least free power at which a queued order's minimum power may fit. */
+    private final int[] awaitedWatts;
+    /** The rows that have reached that power, and close before the next command. */
+    private final BitSet reachedRows = new BitSet();
+
     private final BitSet crossingSlots = new BitSet();
 
     Offers(
@@ -78,6 +85,7 @@ final class Offers {
         horizon = boundary.getHorizon();
         rows = boundary.getRows();
         costs = new int[horizon.getRowCount()];
+        awaitedWatts = new int[horizon.getRowCount()];
         states = new byte[horizon.getRowCount()];
     }
 
@@ -94,6 +102,23 @@ final class Offers {
         return ((states[row] & SMALL_HEADROOM) != 0 || watts > MAX_SMALL_HEADROOM_WATTS)
                 && watts > 0
                 && getHeadroom(row, level) < watts;
+    }
+
+    /** Notes that an order of {@code level} waits until {@code row} has {@code minWatts} of headroom. */
+    void awaitMinimum(int row, int level, int minWatts) {
+        int watts = IntegerMath.saturate(getFreeWatts(row) + minWatts - getHeadroom(row, level));
+        awaitedWatts[row] = (states[row] & MINIMUM_AWAITED) == 0 ? watts : Math.min(watts, awaitedWatts[row]);
+        setState(row, MINIMUM_AWAITED, MINIMUM_AWAITED);
+    }
+
+    /** Must precede a command. A row does not close at once, because the command that frees it may have been checked against it. */
+    void closeReachedRows() {
+        for (int row = reachedRows.nextSetBit(0); row >= 0; row = reachedRows.nextSetBit(row + 1)) {
+            if (isAwaited(row)) {
+                setState(row, OPEN_LEVEL_COUNT, 0);
+            }
+        }
+        reachedRows.clear();
     }
 
     boolean isLimitedByAdvanceShare(int row) {
@@ -199,6 +224,13 @@ final class Offers {
             queueTimer.request(computePriority(row, openLevelCount, oldOpenLevelCount));
         }
 
+        if ((states[row] & MINIMUM_AWAITED) != 0 && openLevelCount > 0 && getFreeWatts(row) >= awaitedWatts[row]) {
+            setState(row, MINIMUM_AWAITED, 0);
+            reachedRows.set(row);
+            improvedRows.set(row);
+            queueTimer.request(computePriority(row, openLevelCount, 0));
+        }
+
         costs[row] = cost;
         setState(row, SMALL_HEADROOM, smallWatts < MAX_SMALL_HEADROOM_WATTS ? SMALL_HEADROOM : 0);
         setState(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
@@ -248,6 +280,7 @@ final class Offers {
             }
         }
         improvedRows.clear();
+        reachedRows.clear();
         return openRows.toIntArray();
     }
 
@@ -255,6 +288,8 @@ final class Offers {
         int keptCount = costs.length - Horizon.ROWS_PER_SLOT;
         System.arraycopy(costs, Horizon.ROWS_PER_SLOT, costs, 0, keptCount);
         System.arraycopy(states, Horizon.ROWS_PER_SLOT, states, 0, keptCount);
+        System.arraycopy(awaitedWatts, Horizon.ROWS_PER_SLOT, awaitedWatts, 0, keptCount);
+        Bits.shiftDown(reachedRows, Horizon.ROWS_PER_SLOT);
         Arrays.fill(states, keptCount, states.length, (byte) 0);
         Bits.shiftDown(improvedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(crossingSlots, 1);
@@ -271,6 +306,14 @@ final class Offers {
         states = codec.transfer(states);
         codec.transferBits(improvedRows);
         codec.transferBits(crossingSlots);
+        if (codec.getVersion() > 2) {
+            codec.transferBits(reachedRows);
+            for (int row = 0; row < states.length; row++) {
+                if ((states[row] & MINIMUM_AWAITED) != 0) {
+                    awaitedWatts[row] = codec.transfer(awaitedWatts[row]);
+                }
+            }
+        }
     }
 
     void collectHotObjects(List<Object> objects) {

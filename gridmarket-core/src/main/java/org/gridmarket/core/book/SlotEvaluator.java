@@ -76,7 +76,7 @@ final class SlotEvaluator {
         return Constraint.NONE;
     }
 
-    private boolean cannotReachMinimum(int slot, int row) {
+    boolean cannotReachMinimum(int slot, int row) {
         return offers.lacksHeadroom(row, level, orders.getMinWatts(order))
                 && book.workspace.schedule.getPeakWatts(
                                 book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot))
