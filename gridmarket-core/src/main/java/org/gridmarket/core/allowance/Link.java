@@ -233,6 +233,11 @@ public final class Link {
         return outgoingRelief;
     }
 
+    /** Returns whether this end, which must be the child's, has yet to answer a step of a relief round. */
+    public boolean hasReliefRequest() {
+        return incomingRelief.call().sequence() != outgoingRelief.call().sequence();
+    }
+
     public void setOutgoingRelief(ReliefMessage relief) {
         if (!outgoingRelief.equals(relief)) {
             outgoingRelief = relief;
@@ -271,6 +276,13 @@ public final class Link {
     /** Returns whether the peer's last update answers one that this end sent recently, by this end's clock. */
     public boolean isFresh() {
         return localPeer != null || horizon.getClock().getRealMillis() - echoedMillis <= getMaxAgeMillis();
+    }
+
+    /** Returns whether a request can expect a response. Unlike {@link #isFresh}, it stays true on an idle link with a long round trip. */
+    public boolean isResponsive() {
+        return isFresh()
+                || (getSilenceMillis() <= getMaxAgeMillis()
+                        && horizon.getClock().getRealMillis() - echoedMillis <= 2L * getMaxAgeMillis());
     }
 
     /** An echo can be one heartbeat of each end old. */

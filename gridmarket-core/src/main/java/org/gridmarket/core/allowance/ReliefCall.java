@@ -8,17 +8,12 @@ import org.gridmarket.core.state.Codec;
  *
  * @param depth the depth of the market whose limit binds, which runs the round
  * @param lots the most to execute in a request, and what was executed in a response
- * @param leaseMillis the real time for which a locked offer may still sell, or 0 in a step that locks nothing
  */
-public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots, int leaseMillis) {
-    public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of(), 0);
+public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
+    public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
 
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
-        return new ReliefCall(sequence, newStep, depth, newLots, leaseMillis);
-    }
-
-    public ReliefCall withLease(int newLeaseMillis) {
-        return new ReliefCall(sequence, step, depth, lots, newLeaseMillis);
+        return new ReliefCall(sequence, newStep, depth, newLots);
     }
 
     public ReliefCall transfer(Codec codec) {
@@ -26,7 +21,6 @@ public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefL
                 codec.transfer(sequence),
                 ReliefStep.values()[codec.transfer(step.ordinal())],
                 codec.transfer(depth),
-                ReliefLot.transferLots(codec, lots),
-                codec.getVersion() > 2 ? codec.transfer(leaseMillis) : 0);
+                ReliefLot.transferLots(codec, lots));
     }
 }

@@ -15,7 +15,7 @@ public enum ReliefStep {
     SELL,
     /** Fills the reserved bids from the allowance that comes with the request, and returns the rest. */
     BUY,
-    /** Ends the round and its locks. A link holds one request, so this repeats the lots of an unanswered {@link #BUY}. */
+    /** Ends the round and its locks. */
     CLOSE,
     /** Follows {@link #BID}. Recalls allowance for the sellers, and reserves and locks the offers that fit. */
     LOCK_ASK,
@@ -28,6 +28,14 @@ public enum ReliefStep {
 
     /** Returns whether the step only plans fills. Its response has one lot for each order and row. */
     public boolean isReserving() {
-        return this == ASK || this == BID || this == LOCK_ASK || this == LOCK_BID;
+        return this == ASK || this == BID || isLocking();
+    }
+
+    public boolean isLocking() {
+        return this == LOCK_ASK || this == LOCK_BID;
+    }
+
+    public boolean isTrading() {
+        return this == SELL || this == BUY;
     }
 }

@@ -133,6 +133,7 @@ final class Crosser {
     private long computeAddedWatts(int order, int slot, int freedWatts) {
         if (!orders.isQueued(order)
                 || book.isOverloaded(Horizon.toRow(slot, orders.getDirection(order)))
+                || orders.getLockedHomes().get(orders.getHome(order))
                 || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(Horizon.toRow(slot, orders.getDirection(order)))
                         > orders.getMaxCost(order)) {

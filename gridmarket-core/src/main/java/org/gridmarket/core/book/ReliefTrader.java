@@ -84,6 +84,11 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     @Override
+    public boolean hasLocks() {
+        return reservations.hasLocks();
+    }
+
+    @Override
     public void expireLocks() {
         reservations.expireLocks();
     }
@@ -95,15 +100,10 @@ final class ReliefTrader implements ReliefExecutor {
             case ASK -> execution.serveSellers();
             case BID -> execution.serveBuyers(true);
             case RECALL -> Arrays.fill(execution.remainingWatts, 0);
-            case LOCK_ASK, LOCK_BID -> execution.serveReservations();
-            case SELL -> {
-                if (reservations.canSell()) {
-                    execution.serveReservations();
-                }
-            }
+            case LOCK_ASK, LOCK_BID, SELL -> execution.serveReservations();
             case BUY -> {
                 execution.serveReservations();
-                // After a timeout or a curtailment, any queued order is better than unsold relief.
+                // After a curtailment or a device's removal, any queued order is better than unsold relief.
                 execution.serveBuyers(false);
             }
             case CLOSE -> {
@@ -114,11 +114,10 @@ final class ReliefTrader implements ReliefExecutor {
                 hasTraded = false;
             }
         }
-        if (request.step().isReserving()) {
-            reservations.setReservations(execution.selling, execution.newReservations, request.leaseMillis());
-            return List.copyOf(execution.reservedLots);
+        if (request.step().isReserving() || request.step().isTrading()) {
+            reservations.setReservations(execution.selling, execution.newReservations);
         }
-        return execution.listExecutedLots();
+        return request.step().isReserving() ? List.copyOf(execution.reservedLots) : execution.listExecutedLots();
     }
 
     /** One step's progress through its lots. */
@@ -211,11 +210,12 @@ final class ReliefTrader implements ReliefExecutor {
             Map<Integer, Map<Long, Long>> wattsByOrder = new LinkedHashMap<>();
             for (Reservation reservation : reservations.getReservations(selling)) {
                 wattsByOrder
-                        .computeIfAbsent(reservation.order(), order -> new HashMap<>())
+                        .computeIfAbsent(
+                                orders.find(reservation.device(), reservation.orderId()), order -> new HashMap<>())
                         .put(reservation.rowId(), reservation.watts());
             }
             wattsByOrder.forEach((order, wattsByRowId) -> {
-                if (order < orders.getRowCount() && orders.isQueued(order) && !isComplete() && isEligible(order)) {
+                if (order != OrderTable.NONE && orders.isQueued(order) && !isComplete() && isEligible(order)) {
                     quoter.loadOrder(order);
                     serveOrder(order, orders.getUnfilledWh(order), lot -> wattsByRowId.getOrDefault(lot.rowId(), 0L));
                 }
@@ -270,7 +270,12 @@ final class ReliefTrader implements ReliefExecutor {
 
         private void reserveOrder(int order, ReliefLot lot, long watts, int minWatts) {
             countedDevices.add(orders.getDevice(order));
-            newReservations.add(new Reservation(order, orders.getHome(order), lot.rowId(), watts));
+            newReservations.add(new Reservation(
+                    orders.getDevice(order),
+                    orders.getId(order),
+                    lot.rowId(),
+                    watts,
+                    request.step().isLocking()));
             int priority = selling ? -quoter.getAskCost(order, getRow(lot)) : ranker.computeRank(order);
             reservedLots.add(new ReliefLot(lot.rowId(), lot.cost(), lot.energyPrice(), watts, priority, minWatts));
         }

@@ -61,7 +61,7 @@ final class ChildReliefQuotes {
             outdated = false;
             Map<Long, ReliefQuote> quotesByRowId = new TreeMap<>();
             for (Child child : quotingChildrenById.values()) {
-                if (child.getLink().isFresh()) {
+                if (child.getLink().isResponsive()) {
                     for (ReliefQuote quote : child.getLink().getIncomingRelief().quotes()) {
                         quotesByRowId.merge(quote.rowId(), quote, ReliefQuote::mergeWith);
                     }

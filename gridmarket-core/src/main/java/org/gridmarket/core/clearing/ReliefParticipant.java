@@ -21,27 +21,36 @@ final class ReliefParticipant {
         this.child = child;
     }
 
-    /** Sends {@code request} with the link's next sequence. */
+    /** Sends {@code request} with the link's next sequence. A link holds one request, so none replaces an unanswered purchase. */
     void sendRequest(ReliefCall request, BiConsumer<String, Update> network) {
+        if (getRequest().step() == ReliefStep.BUY && !hasResponse()) {
+            return;
+        }
         Link link = child.getLink();
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
-                .withCall(new ReliefCall(
-                        sequence, request.step(), request.depth(), request.lots(), request.leaseMillis())));
+                .withCall(new ReliefCall(sequence, request.step(), request.depth(), request.lots())));
         link.flushRelief(network);
         requested = true;
     }
 
     boolean isAwaited() {
-        return requested && getResponse().sequence() != getRequest().sequence();
+        return requested && !hasResponse();
+    }
+
+    private boolean hasResponse() {
+        return getResponse().sequence() == getRequest().sequence();
     }
 
     /** Ends {@code step}, and returns what the child executed, or nothing without a request or a response. */
     List<ReliefLot> takeResult(ReliefStep step) {
         List<ReliefLot> lots =
                 !requested || isAwaited() ? List.of() : getResponse().lots();
-        askLots = step.isReserving() && step.isSellerStep() ? lots : askLots;
-        bidLots = step.isReserving() && !step.isSellerStep() ? lots : bidLots;
+        if (step.isReserving() || step.isTrading()) {
+            List<ReliefLot> reservedLots = step.isReserving() ? lots : List.of();
+            askLots = step.isSellerStep() ? reservedLots : askLots;
+            bidLots = step.isSellerStep() ? bidLots : reservedLots;
+        }
         requested = false;
         return lots;
     }
@@ -54,12 +63,8 @@ final class ReliefParticipant {
                         .map(part -> new ReliefShare(child, part.watts(), part.priority(), part.minWatts()));
     }
 
-    /** Returns the lots of a {@link ReliefStep#BUY} that the child has not answered, and so may not have received. */
-    List<ReliefLot> listUnansweredPurchases() {
-        return getRequest().step() == ReliefStep.BUY
-                        && getResponse().sequence() != getRequest().sequence()
-                ? getRequest().lots()
-                : List.of();
+    Stream<ReliefLot> streamReservedLots() {
+        return Stream.concat(askLots.stream(), bidLots.stream());
     }
 
     private ReliefCall getRequest() {

@@ -151,8 +151,7 @@ final class ReliefRouter implements ReliefExecutor {
     private void sendRequests(ReliefCall request) {
         Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
         if (request.step() == ReliefStep.CLOSE) {
-            participantsById.forEach(
-                    (childId, participant) -> lotsByChildId.put(childId, participant.listUnansweredPurchases()));
+            participantsById.keySet().forEach(childId -> lotsByChildId.put(childId, new ArrayList<>()));
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
@@ -187,7 +186,7 @@ final class ReliefRouter implements ReliefExecutor {
         wattsByChild.forEach((child, watts) -> lotsByChildId
                 .computeIfAbsent(child.getLink().getPeerId(), id -> new ArrayList<>())
                 .add(lot.withWatts(watts)));
-        if (step == ReliefStep.SELL || step == ReliefStep.BUY) {
+        if (step.isTrading()) {
             clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? Horizon.toOppositeRow(row) : row, wattsByChild);
         }
     }
@@ -220,20 +219,15 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case LOCK_ASK, LOCK_BID, SELL -> listReservedShares(lot, step.isSellerStep());
-            // The sellers have filled, so a buyer gets its share even if its summary has become stale since it locked.
-            case BUY -> ReliefShare.sortAllShares(streamReservedShares(lot, /* selling= */ false));
+            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step.isSellerStep());
             case CLOSE -> List.of();
         };
     }
 
+    /** The other side may rely on a reservation, so a child keeps its shares even if it has become unreachable. */
     private List<ReliefShare> listReservedShares(ReliefLot lot, boolean selling) {
-        return ReliefShare.sortShares(streamReservedShares(lot, selling));
-    }
-
-    private Stream<ReliefShare> streamReservedShares(ReliefLot lot, boolean selling) {
-        return participantsById.values().stream()
-                .flatMap(participant -> participant.streamReservedShares(lot, selling));
+        return ReliefShare.sortAllShares(participantsById.values().stream()
+                .flatMap(participant -> participant.streamReservedShares(lot, selling)));
     }
 
     /** Returns the best of the children's reservations that together fit {@code lot}. */
@@ -263,9 +257,24 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
+    public boolean hasLocks() {
+        return participantsById.values().stream()
+                .flatMap(ReliefParticipant::streamReservedLots)
+                .anyMatch(lot -> horizon.findTradingRow(lot.rowId()) >= 0);
+    }
+
+    /** A child that has not answered a sale may have filled, so that step has no timeout while a buyer could still follow. */
+    private boolean hasTimedOut(ReliefCall request) {
+        return horizon.getClock().getRealMillis() >= deadlineMillis
+                && (request.step() != ReliefStep.SELL
+                        || request.lots().stream()
+                                .mapToInt(lot -> horizon.findTradingRow(lot.rowId()))
+                                .noneMatch(row -> row >= 0 && boundary.allowsRelief(row)));
+    }
+
+    @Override
     public @Nullable List<ReliefLot> pollResult(ReliefCall request) {
-        if (horizon.getClock().getRealMillis() < deadlineMillis
-                && participantsById.values().stream().anyMatch(ReliefParticipant::isAwaited)) {
+        if (!hasTimedOut(request) && participantsById.values().stream().anyMatch(ReliefParticipant::isAwaited)) {
             return null;
         }
         List<ReliefLot> executedLots = new ArrayList<>();

@@ -27,7 +27,7 @@ record ReliefShare(Child child, long maxWatts, long priority, int minWatts) {
 
     /** Returns the non-empty shares of reachable children, highest priority first. */
     static List<ReliefShare> sortShares(Stream<ReliefShare> shares) {
-        return sortAllShares(shares.filter(share -> share.child.getLink().isFresh()));
+        return sortAllShares(shares.filter(share -> share.child.getLink().isResponsive()));
     }
 
     /** Does the same for all children. */

@@ -41,7 +41,11 @@ final class PriceRound {
     void runTick() {
         long elapsedMillis = clock.getMarketMillis() - lastTickMarketMillis;
         lastTickMarketMillis = clock.getMarketMillis();
+        boolean hadExpiredQuote = !clock.isCurrentQuoteValid();
         clock.issueQuoteVersion();
+        if (hadExpiredQuote) {
+            runDelayedReliefSteps();
+        }
         if (elapsedMillis == 0) {
             reviewWithoutDelay();
         }
@@ -68,6 +72,16 @@ final class PriceRound {
             }
         }
         finishedPhaseCount = 0;
+    }
+
+    /** Runs the steps that have waited for a valid quote, before the queue can take the allowance that came with them. */
+    private void runDelayedReliefSteps() {
+        for (Market market : markets.listParentsFirst()) {
+            if (market.isAwake() && market.getBoundary().getLink().hasReliefRequest()) {
+                context.scheduleRelief(market);
+            }
+        }
+        context.runScheduledRelief();
     }
 
     /** Runs the phases that have ended since the last tick. The last phase always belongs to the next tick. */

@@ -24,6 +24,9 @@ import org.gridmarket.core.time.ShardClock;
  *
  * <p>Both sides of a round trade the same power at the same price, so no other order's price moves.
  * Allowance moves as ordinary grants and releases, so no limit depends on a round's completion.
+ *
+ * <p>A round is a two-phase commit. A market with locked orders cannot tell whether a seller has filled, so it waits for the
+ * outcome without a timeout.
  */
 public final class ReliefCoordinator {
     /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
@@ -32,7 +35,7 @@ public final class ReliefCoordinator {
     private static final int MAX_ROUNDS_PER_TICK = 16;
     private static final int MIN_RETRY_DELAY_MILLIS = 500;
     private static final int MAX_RETRY_DELAY_MILLIS = 64_000;
-    /** How long a market waits for its parent's next step before it leaves the round. */
+    /** How long a market without locks waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
     private final Boundary boundary;
@@ -40,7 +43,7 @@ public final class ReliefCoordinator {
     private final ShardClock clock;
     private final Allocator allocator;
     private final ReliefExecutor executor;
-    private final ReliefPlanner planner;
+    private final ReliefPlanner planner = new ReliefPlanner();
 
     /** The running or latest step. */
     private ReliefCall request = ReliefCall.NONE;
@@ -65,7 +68,6 @@ public final class ReliefCoordinator {
         this.executor = executor;
         horizon = boundary.getHorizon();
         clock = horizon.getClock();
-        planner = new ReliefPlanner(clock);
     }
 
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
@@ -79,7 +81,11 @@ public final class ReliefCoordinator {
     }
 
     private boolean isBusy() {
-        return running || isRoundOpen() || hasCrossedQuotes || hasNewRequest() || hasOutdatedQuotes();
+        return running
+                || isRoundOpen()
+                || hasCrossedQuotes
+                || boundary.getLink().hasReliefRequest()
+                || hasOutdatedQuotes();
     }
 
     /**
@@ -110,16 +116,20 @@ public final class ReliefCoordinator {
         return request.step() != ReliefStep.CLOSE;
     }
 
-    private boolean hasNewRequest() {
-        Link link = boundary.getLink();
-        return link.getIncomingRelief().call().sequence()
-                != link.getOutgoingRelief().call().sequence();
+    /** Returns whether the round's locks are complete here, so that a sale may rely on them. */
+    private boolean isPrepared() {
+        return (request.step().isLocking() || request.step() == ReliefStep.SELL) && executor.hasLocks();
+    }
+
+    /** An end of the link that has lost entries may have lost the round, and would then never close it. */
+    private boolean isLinkRecovering() {
+        return boundary.getLink().isRecovering() || boundary.getLink().isPeerRecovering();
     }
 
     private boolean startNextStep() {
         boolean due = clock.getRealMillis() >= dueMillis;
-        if (hasNewRequest()) {
-            startStep(selectRequestedStep());
+        if (boundary.getLink().hasReliefRequest()) {
+            startStep(boundary.getLink().getIncomingRelief().call());
         } else if (!isRoundOpen()) {
             List<ReliefQuote> quotes = executor.refreshQuotes();
             // With both directions in one round, an order could count as a seller and as a buyer.
@@ -139,24 +149,10 @@ public final class ReliefCoordinator {
             } else {
                 publishQuotes(quotes);
             }
-        } else if (due) {
-            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of(), 0));
+        } else if ((due && !isPrepared()) || isLinkRecovering()) {
+            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
         }
         return running;
-    }
-
-    /** The sellers have filled, so a purchase that a partition has delayed still precedes the close of an open round. */
-    private ReliefCall selectRequestedStep() {
-        Link link = boundary.getLink();
-        ReliefCall call = link.getIncomingRelief().call();
-        if (call.step() != ReliefStep.CLOSE || call.lots().isEmpty()) {
-            return call;
-        }
-        // With the sequence of the last response, the request stays new.
-        long answeredSequence = link.getOutgoingRelief().call().sequence();
-        return isRoundOpen() && request.step() != ReliefStep.BUY
-                ? new ReliefCall(answeredSequence, ReliefStep.BUY, call.depth(), call.lots(), 0)
-                : call.withLots(ReliefStep.CLOSE, List.of());
     }
 
     /** A lot follows the excess, which drifts, so only its order of magnitude counts. */
@@ -253,9 +249,23 @@ public final class ReliefCoordinator {
                 allocator.invalidate(row);
             }
         }
+        if (request.step() == ReliefStep.LOCK_ASK) {
+            reserveCapacity(ReliefLot.sumParts(request.lots(), executedLots));
+        }
         Link link = boundary.getLink();
         link.setOutgoingRelief(link.getOutgoingRelief().withCall(request.withLots(request.step(), executedLots)));
         dueMillis = isRoundOpen() ? clock.getRealMillis() + ROUND_TIMEOUT_MILLIS : 0;
+    }
+
+    /** Returns the allowance with which other orders could take the capacity that the locked {@code offers} need. */
+    private void reserveCapacity(List<ReliefLot> offers) {
+        for (ReliefLot offer : offers) {
+            int row = Horizon.toOppositeRow(horizon.findTradingRow(offer.rowId()));
+            boundary.releaseDownTo(
+                    row,
+                    Math.max(allocator.getExposure(row), boundary.getCapacity().getWatts(row) - offer.watts()));
+            allocator.invalidate(row);
+        }
     }
 
     /** The next round can start before the curves are rebuilt, and must not buy relief for the same excess again. */

@@ -26,7 +26,10 @@ public interface ReliefExecutor {
         return false;
     }
 
-    /** Releases the locks whose lease has ended. */
+    /** Returns whether an order of the subtree is locked for a slot that can still trade. */
+    boolean hasLocks();
+
+    /** Releases the locks whose slot has ended. */
     default void expireLocks() {}
 
     /** Returns what {@code request} executed, or null while it is running. */

@@ -6,7 +6,6 @@ import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.time.ShardClock;
 
 /**
  * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
@@ -15,10 +14,6 @@ import org.gridmarket.core.time.ShardClock;
 final class ReliefPlanner {
     private static final int MAX_ASK_COUNT = 8;
     private static final int MAX_LOCK_COUNT = 3;
-    private static final int MIN_LEASE_MILLIS = 600;
-    private static final int MAX_LEASE_MILLIS = 3000;
-
-    private final ShardClock clock;
 
     // By row: the request of the latest ASK step, all that was offered, the part in the chosen bands, and what was bid
     // for that.
@@ -27,14 +22,9 @@ final class ReliefPlanner {
     private List<ReliefLot> pricedLots = List.of();
     private List<ReliefLot> bidLots = List.of();
 
-    private long askMillis;
     private int askCount;
     private int bandCount;
     private int lockCount;
-
-    ReliefPlanner(ShardClock clock) {
-        this.clock = clock;
-    }
 
     /** Returns the first step for {@code lots}, which hold each row's excess and highest bid. */
     ReliefCall startRound(int depth, List<ReliefLot> lots) {
@@ -45,10 +35,9 @@ final class ReliefPlanner {
 
     private ReliefCall createAsk(int depth, List<ReliefLot> lots) {
         askedLots = lots;
-        askMillis = clock.getRealMillis();
         askCount++;
         lockCount = 0;
-        return new ReliefCall(0, ReliefStep.ASK, depth, lots, 0);
+        return new ReliefCall(0, ReliefStep.ASK, depth, lots);
     }
 
     /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
@@ -63,7 +52,7 @@ final class ReliefPlanner {
             }
             case BID -> {
                 bidLots = lots;
-                yield request.withLots(ReliefStep.LOCK_ASK, lots).withLease(computeLeaseMillis());
+                yield request.withLots(ReliefStep.LOCK_ASK, lots);
             }
             case LOCK_ASK -> request.withLots(ReliefStep.LOCK_BID, lots);
             case LOCK_BID -> planSale(request, lots);
@@ -93,11 +82,6 @@ final class ReliefPlanner {
             watts += offer.watts();
         }
         return new ReliefLot(lot.rowId(), Math.min(cost, lot.cost()), lot.energyPrice(), watts);
-    }
-
-    /** A lock must last for two round trips, which is also what listing the offers and the bids has taken. */
-    private int computeLeaseMillis() {
-        return (int) Math.min(MAX_LEASE_MILLIS, MIN_LEASE_MILLIS + 3 * (clock.getRealMillis() - askMillis) / 2);
     }
 
     private ReliefCall planSale(ReliefCall request, List<ReliefLot> lockedLots) {
@@ -137,7 +121,6 @@ final class ReliefPlanner {
         offeredLots = ReliefLot.transferLots(codec, offeredLots);
         pricedLots = ReliefLot.transferLots(codec, pricedLots);
         bidLots = ReliefLot.transferLots(codec, bidLots);
-        askMillis = codec.transfer(askMillis);
         askCount = codec.transfer(askCount);
         bandCount = codec.transfer(bandCount);
         lockCount = codec.transfer(lockCount);

@@ -1,0 +1,188 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.simulation.RandomChoices;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks that buyers pay every premium of relief, under random commands, message faults, partitions, leader changes and moves.
+ * Limits and supply stay unchanged. {@code -DfirstSeed} and {@code -DseedCount} choose the seeds.
+ */
+class ReliefFundingPropertiesTest {
+    private static final int MAX_PREMIUM_PRICE = 40_000;
+    private static final int SHARD_COUNT = 6;
+    private static final int SLOT_COUNT = 3;
+    private static final int TICK_COUNT = 400;
+    private static final int SETTLING_TICK_COUNT = 80;
+    private static final List<String> FEEDER_IDS = List.of("left", "right", "far");
+
+    @Test
+    void networkRentIsNeverNegative() {
+        long firstSeed = Long.getLong("firstSeed", 1);
+        long seedCount = Long.getLong("seedCount", 150);
+        Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
+        long premiumFillCount = 0;
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+            TestGrid grid = new Simulation(seed).runTicks();
+            long fillCount = countPremiumFills(grid);
+            long rent = sumNetworkRent(grid);
+            // Each fill rounds to whole Wh.
+            if (rent < -fillCount * MAX_PREMIUM_PRICE) {
+                negativeRentsBySeed.put(seed, rent);
+            }
+            premiumFillCount += fillCount;
+        }
+
+        assertThat(negativeRentsBySeed).isEmpty();
+        assertThat(premiumFillCount).as("fills with a premium").isGreaterThanOrEqualTo(seedCount);
+    }
+
+    private static long countPremiumFills(TestGrid grid) {
+        return grid.getEvents().stream()
+                .flatMap(event -> event.changes().stream())
+                .filter(change -> change.kind() == FillKind.FILL && change.amount() != change.energyWh() * ENERGY_PRICE)
+                .count();
+    }
+
+    private static long sumNetworkRent(TestGrid grid) {
+        long rent = 0;
+        for (SettlementRow row : grid.listSettlement()) {
+            Money money = row.money();
+            rent += money.rent()
+                    .subtract(money.releaseMargin())
+                    .subtract(money.supplySpread())
+                    .longValueExact();
+        }
+        return rent;
+    }
+
+    /** One seed's run. Market time stands still, so no slot ends during a partition. */
+    private static final class Simulation {
+        private final RandomChoices choices;
+        private final TestGrid grid;
+        private final Side congestedSide;
+        private final int maxDelayMillis;
+        private final int lossPercent;
+        private String isolatedId = "";
+        private int partitionEndTick;
+
+        Simulation(long seed) {
+            choices = new RandomChoices(seed);
+            congestedSide = choices.chooseElement(List.of(Side.values()));
+            maxDelayMillis = choices.chooseInt(250, 250, 500, 1000);
+            lossPercent = choices.chooseInt(0, 5, 20);
+            boolean rootBinds = choices.drawChance(50);
+            GridBuilder builder = new GridBuilder()
+                    .addNode("gsp", null, rootBinds ? 10_000 : 100_000)
+                    .addNode("substation", "gsp", rootBinds ? choices.chooseInt(15_000, 100_000) : 10_000);
+            for (String feederId : FEEDER_IDS) {
+                builder.addNode(
+                        feederId,
+                        rootBinds && feederId.equals("far") ? "gsp" : "substation",
+                        choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000),
+                        choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000));
+            }
+            grid = builder.set(Parameter.MAX_RELIEF_RENT, MAX_PREMIUM_PRICE)
+                    .set(Parameter.HORIZON_HOURS, 3)
+                    .assignShards(choices.drawInt(2, SHARD_COUNT))
+                    .build();
+            FEEDER_IDS.forEach(this::enrolDevices);
+            grid.getNetwork().setPolicy(this::chooseDelays);
+        }
+
+        /** Two of the four devices share a home. */
+        private void enrolDevices(String feederId) {
+            for (int index = 0; index < 4; index++) {
+                grid.enrolDevice(new Device(
+                        feederId + "-" + index,
+                        "home-" + feederId + "-" + Math.max(1, index),
+                        feederId,
+                        DeviceKind.BATTERY,
+                        10_000,
+                        10_000,
+                        choices.chooseInt(0, 0, 4000, 10_000)));
+            }
+        }
+
+        private List<Integer> chooseDelays(MarketMessage message) {
+            boolean lost = message.senderId().equals(isolatedId)
+                    || message.recipientId().equals(isolatedId)
+                    || choices.drawChance(lossPercent);
+            return lost ? List.of() : List.of(choices.drawInt(0, maxDelayMillis));
+        }
+
+        TestGrid runTicks() {
+            for (int tick = 0; tick < TICK_COUNT; tick++) {
+                if (choices.drawChance(50)) {
+                    executeCommand();
+                }
+                injectFault(tick);
+                grid.runTicks(1);
+            }
+            grid.getNetwork().clearFaults();
+            grid.runTicks(SETTLING_TICK_COUNT);
+            grid.finishAudit();
+            return grid;
+        }
+
+        /** A deferred command is dropped. */
+        private void executeCommand() {
+            String deviceId = choices.chooseElement(grid.listDeviceIds());
+            Action action = choices.chooseElement(List.of(Action.PLACE, Action.PLACE, Action.AMEND, Action.CANCEL));
+            OrderTerms terms = action == Action.CANCEL ? null : drawOrder().toTerms();
+            long sequence = grid.getDevice(deviceId).nextSequence();
+            long orderSequence = action == Action.PLACE ? sequence : sequence - choices.drawInt(1, 2);
+            grid.execute(new Command(deviceId, sequence, action, "order-" + orderSequence, terms, Command.NO_QUOTE));
+        }
+
+        private TestOrder drawOrder() {
+            boolean offersRelief = choices.drawChance(35);
+            Side oppositeSide = congestedSide == Side.BUY ? Side.SELL : Side.BUY;
+            int firstSlot = choices.drawInt(1, SLOT_COUNT);
+            TestOrder order = TestOrder.of(
+                            offersRelief ? oppositeSide : congestedSide, choices.chooseInt(50, 2000, 5000, 5000))
+                    .withSlots(firstSlot, choices.drawInt(firstSlot, SLOT_COUNT));
+            int premiumPrice = offersRelief ? choices.chooseInt(0, 20_000, 30_000, 30_000) : MAX_PREMIUM_PRICE;
+            return order.withLimitPrice(
+                    ENERGY_PRICE + congestedSide.getDirection().getSign() * premiumPrice);
+        }
+
+        private void injectFault(int tick) {
+            String marketId = choices.chooseElement(grid.listMarketIds());
+            isolatedId = tick < partitionEndTick ? isolatedId : "";
+            switch (choices.drawInt(0, 99)) {
+                case 0, 1 -> {
+                    isolatedId = marketId;
+                    partitionEndTick = tick + choices.chooseInt(4, 16, 60);
+                }
+                case 2 -> grid.getShard(marketId).changeLeader(choices.drawInt(0, 100_000));
+                case 3 -> grid.getShard(marketId).restart();
+                case 4 -> grid.moveMarket(marketId, choices.chooseElement(grid.getShards()));
+                case 5 -> {
+                    // Messages that arrive after a stall find the current quote expired.
+                    grid.advanceClocks(0, 1500);
+                    grid.deliverMessages();
+                }
+                default -> {}
+            }
+        }
+    }
+}
