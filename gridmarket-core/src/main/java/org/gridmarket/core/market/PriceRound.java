@@ -41,11 +41,7 @@ final class PriceRound {
     void runTick() {
         long elapsedMillis = clock.getMarketMillis() - lastTickMarketMillis;
         lastTickMarketMillis = clock.getMarketMillis();
-        boolean hadExpiredQuote = !clock.isCurrentQuoteValid();
         clock.issueQuoteVersion();
-        if (hadExpiredQuote) {
-            runDelayedReliefSteps();
-        }
         if (elapsedMillis == 0) {
             reviewWithoutDelay();
         }
@@ -59,6 +55,7 @@ final class PriceRound {
             int index = toIndex(position);
             Market market = parentsFirst[index];
             if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canBuildCurves))) {
+                answerReliefRequest(market);
                 market.report();
             } else {
                 market.sendHeartbeat();
@@ -68,20 +65,21 @@ final class PriceRound {
             int index = toIndex(position);
             Market market = parentsFirst[index];
             if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canServeQueue))) {
+                answerReliefRequest(market);
                 market.allocate();
             }
         }
         finishedPhaseCount = 0;
     }
 
-    /** Runs the steps that have waited for a valid quote, before the queue can take the allowance that came with them. */
-    private void runDelayedReliefSteps() {
-        for (Market market : markets.listParentsFirst()) {
-            if (market.isAwake() && market.getBoundary().getLink().hasReliefRequest()) {
-                context.scheduleRelief(market);
-            }
+    /**
+     * Runs a step that has waited for a valid quote or has arrived in this tick, before the feeder can return or sell the allowance
+     * that came with it.
+     */
+    private static void answerReliefRequest(Market market) {
+        if (market.isFeeder() && market.getBoundary().getLink().hasReliefRequest()) {
+            market.advanceRelief();
         }
-        context.runScheduledRelief();
     }
 
     /** Runs the phases that have ended since the last tick. The last phase always belongs to the next tick. */

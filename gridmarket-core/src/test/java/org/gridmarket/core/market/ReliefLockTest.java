@@ -1,0 +1,196 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disturbs a relief round between shards at each of its ticks. "a" holds the substation's headroom, "buyer" queues and "c" sells. */
+class ReliefLockTest {
+    private static final int PREMIUM_PRICE = 40_000;
+    private static final int ROUND_TICK_COUNT = 22;
+    private static final int TICKS_PER_MINUTE = 60_000 / MarketShard.TICK_MILLIS;
+
+    private static TestGrid createCongestedTree(int slot) {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                .assignShards(4)
+                .build();
+        grid.enrolDevice(new Device("buyer", "home-buyer", "left", DeviceKind.BATTERY, 10_000, 10_000, 10_000));
+        grid.place("a", buy(5000).withSlots(slot, slot));
+        grid.runPriceRounds();
+        grid.place("buyer", buy(5000).withSlots(slot, slot));
+        grid.runPriceRounds();
+        return grid;
+    }
+
+    private static void offerRelief(TestGrid grid, int slot, int delayMillis) {
+        grid.getNetwork().setPolicy(message -> List.of(delayMillis));
+        grid.place("c", sell(5000).withSlots(slot, slot).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE));
+    }
+
+    /** Returns what the device has paid above the energy price. */
+    private static long sumPremiums(TestGrid grid, String deviceId) {
+        return grid.listEvents(deviceId).stream()
+                        .mapToLong(RecordedEvent::sumAmounts)
+                        .sum()
+                - grid.sumEnergyWh(deviceId) * ENERGY_PRICE;
+    }
+
+    private static void assertPremiumIsFunded(Supplier<TestGrid> createGrid, Consumer<TestGrid> disturbRound) {
+        int saleCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createGrid.get();
+            offerRelief(grid, 1, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            disturbRound.accept(grid);
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            assertThat(sumPremiums(grid, "buyer"))
+                    .as("tickCount %d", tickCount)
+                    .isGreaterThanOrEqualTo(-sumPremiums(grid, "c"));
+            saleCount += sumPremiums(grid, "c") < 0 ? 1 : 0;
+            grid.finishAudit();
+        }
+        assertThat(saleCount).as("timings with a sale").isPositive();
+    }
+
+    private static CommandOutcome tryCancel(TestGrid grid, String deviceId) {
+        long sequence = grid.getDevice(deviceId).nextSequence();
+        return grid.execute(new Command(deviceId, sequence, Action.CANCEL, TestGrid.ORDER_ID, null, Command.NO_QUOTE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "right", "substation"})
+    void cancelDuringAPartitionGainsNoMoney(String isolatedId) {
+        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+            grid.getNetwork().isolateMarket(isolatedId);
+            grid.runTicks(TICKS_PER_MINUTE);
+            tryCancel(grid, "buyer");
+            grid.getNetwork().clearFaults();
+        });
+    }
+
+    /** The seller needs all export capacity of its feeder, and the buyer takes no less than all of the offer. */
+    @Test
+    void neighbourCannotTakeTheCapacityOfALockedOffer() {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree(1);
+                    grid.setLimits("right", 20_000, 10_000);
+                    grid.runPriceRounds();
+                    return grid;
+                },
+                grid -> grid.place("d", sell(50)));
+    }
+
+    /** The buyer's feeder has no headroom in slot 2, so only a crossing can fill there. */
+    @Test
+    void crossingSkipsALockedBuyer() {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree(1);
+                    grid.apply(new Operation.SetLimit("left", toSlotMillis(2), toSlotMillis(3), 0, 0));
+                    grid.runPriceRounds();
+                    grid.amend("buyer", buy(5000).withSlots(1, 2));
+                    grid.runPriceRounds();
+                    return grid;
+                },
+                grid -> grid.place("b", sell(5000).withSlots(2, 2)));
+    }
+
+    /** So many orders of one device make the feeder regroup the rows of all orders. */
+    @Test
+    void lockFollowsAnOrderToAnotherRow() {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree(1);
+                    grid.place("b", buy(1).withSlots(5, 5));
+                    grid.submit("a", Action.PLACE, "second", buy(1).withSlots(5, 5), Command.NO_QUOTE);
+                    grid.amend("buyer", buy(5000));
+                    grid.submit("buyer", Action.PLACE, "second", buy(5000).withSlots(6, 6), Command.NO_QUOTE);
+                    return grid;
+                },
+                grid -> {
+                    for (int index = 0; index < 15; index++) {
+                        grid.submit(
+                                "b",
+                                Action.PLACE,
+                                "order-" + index,
+                                buy(1).withSlots(5, 5).withPower(10),
+                                Command.NO_QUOTE);
+                    }
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "right", "substation"})
+    void roundSurvivesALeaderChangeAStallAndAMove(String marketId) {
+        assertPremiumIsFunded(
+                () -> createCongestedTree(1), grid -> grid.getShard(marketId).changeLeader(0));
+        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+            grid.advanceClocks(0, 1500);
+            grid.deliverMessages();
+            grid.moveMarket(marketId, grid.getShard(marketId.equals("left") ? "substation" : "left"));
+        });
+    }
+
+    /** At these delays, the echo on an idle link is often too old for an ordinary grant. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 750})
+    void reliefTradesOnASlowLink(int delayMillis) {
+        TestGrid grid = createCongestedTree(1);
+        offerRelief(grid, 1, delayMillis);
+        grid.runTicks(TICKS_PER_MINUTE / 2);
+
+        assertThat(List.of(sumPremiums(grid, "buyer"), -sumPremiums(grid, "c"))).containsOnly(5000L * PREMIUM_PRICE);
+    }
+
+    @Test
+    void lockEndsWithItsSlot() {
+        int lockedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree(1);
+            offerRelief(grid, 1, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("substation");
+            grid.runTicks(TICKS_PER_MINUTE);
+            lockedCount += tryCancel(grid, "buyer") instanceof CommandOutcome.Deferred ? 1 : 0;
+            grid.advanceThroughGates(2);
+
+            for (String deviceId : List.of("buyer", "c")) {
+                assertThat(tryCancel(grid, deviceId)).isEqualTo(CommandOutcome.DECIDED);
+            }
+        }
+        assertThat(lockedCount).as("timings with a locked buyer").isPositive();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a buyer that stays cut off after the sale until its slot has begun buys less energy than was sold")
+    void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
+        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+            grid.getNetwork().isolateMarket("left");
+            grid.runPriceRounds();
+            grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
+            grid.getNetwork().clearFaults();
+        });
+    }
+}
