@@ -1,20 +1,38 @@
 # A bid could be withdrawn after the sale
 
-- **Found by:** The project's records.
-- **Symptom:** Homes gained £2.00 between shards.
-- **Cause:** Nothing kept the buyer from cancelling, or from filling elsewhere.
-- **Fix:** Both homes are locked. Their commands get `moving`, and the queue skips them. The lease follows the round's measured latency. A purchase that a partition delays is no longer replaced by the close of the round: the close repeats its lots, and the buyer executes them within 10 s of its lock.
-- **Test:** `ReliefTest.withdrawnBidGainsNoMoneyBetweenShards` and `buyerPaysThePremiumAfterAShortPartition`, which fail without the fix.
-- **Cost:** A cut-off buyer's commands wait for the lease: 0.9 s on a fast network, at most 4.5 s. A buyer whose summary has become stale since its lock still gets its grant.
+- **Found by:** The project's records, and then two independent tests of the first fix.
+- **Symptom:** Homes gained £2.00 between shards, and network rent was negative.
+- **Cause:** The seller fills first, and nothing guaranteed that the buyer would follow. The first fix locked both homes for a lease of
+  0.6 to 4.5 s, which left the gaps below.
+- **Fix:** A round is a two-phase commit. A lock has no timeout, and reserves all that its fill needs.
+
+| Gap | Fix | Test in `ReliefLockTest` |
+|---|---|---|
+| A cut-off buyer cancelled after its lease, or left the round after 10 s | A market with locks waits for the outcome | `cancelDuringAPartitionGainsNoMoney` |
+| A cut-off seller's response came after the round had closed | The sale has no timeout | The same |
+| A later request replaced an undelivered purchase | The link keeps it until it is answered | The same |
+| A neighbour took export capacity, so the offer sold below the buyer's minimum power | The lock returns the allowance that would permit this | `neighbourCannotTakeTheCapacityOfALockedOffer` |
+| A crossing filled the buyer in another slot | Crossings skip locked homes | `crossingSkipsALockedBuyer` |
+| Another home's command moved the locked order to another row | A reservation holds the order's id | `lockFollowsAnOrderToAnotherRow` |
+| After a stall or a move, the queue took the allowance that came with a purchase | A feeder answers the step first | `roundSurvivesALeaderChangeAStallAndAMove` |
+| A link that looked stale lost its share, so rounds failed on slow links | Reserved shares ignore the link's age, and earlier steps allow twice the age | `reliefTradesOnASlowLink` |
+
+- **Test:** Those above, `ReliefTest.withdrawnBidGainsNoMoneyBetweenShards`, and `ReliefFundingPropertiesTest`, in which 18 of 150 seeds
+  fail without the fix.
+- **Cost:** Availability, if a partition begins between a lock and its trade. Until it heals or the round's slots end, the locked homes
+  wait, and the markets that wait for the round move no allowance in those slots and run no other round.
 
 ## Still open
 
-The premium stays unpaid if a partition begins between the buyer's lock and its purchase, and either lasts over 10 s or the buyer
-withdraws after its lease. `ReliefTest.cancelDuringAPartitionGainsNoMoney` is an expected failure. The cut-off feeder cannot tell
-whether the sale took place, which leaves three designs. None was built.
+A buyer cannot buy seconds that have passed. If its purchase arrives after the slot has begun, the rent account pays the premium for the
+seconds between the two fills: one message delay in the running slot (0.1p for 10 kW, 1 s and £400/MWh), or as long as a partition lasts.
+`ReliefLockTest.partitionIntoTheSlotLeavesNoPremiumUnpaid` is an expected failure. Limits require the seller to fill first, so some
+partition always separates the two fills, and each remedy breaks another promise.
 
 | Design | Defect |
 |---|---|
-| Lock until the parent answers | The home cannot trade or cancel for the whole partition, and a partition that outlasts the slot still leaves the premium unpaid |
-| Bill the withdrawal at once | Charges up to `max_relief_rent` for a sale that may never have taken place |
-| Bill it after the partition | Exact, but needs a charge without energy on an order that has ended, which the released event format does not describe |
+| Bill the buyer for the missed seconds | Exceeds its limit price, for a fault that is not its own |
+| Withhold the seller's premium | Leaves a firm sale below its limit price |
+| Reverse the sale | Curtails without a derating, and the buyer may have filled |
+
+The rent account also pays if an operator lowers a limit or removes the buyer's device between the two fills.

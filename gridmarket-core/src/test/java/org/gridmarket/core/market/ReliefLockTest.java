@@ -28,22 +28,26 @@ class ReliefLockTest {
     private static final int ROUND_TICK_COUNT = 22;
     private static final int TICKS_PER_MINUTE = 60_000 / MarketShard.TICK_MILLIS;
 
-    private static TestGrid createCongestedTree(int slot) {
+    private static TestGrid createCongestedTree() {
+        return createCongestedTree(10_000);
+    }
+
+    private static TestGrid createCongestedTree(int buyerMinWatts) {
         TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
                 .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
                 .assignShards(4)
                 .build();
-        grid.enrolDevice(new Device("buyer", "home-buyer", "left", DeviceKind.BATTERY, 10_000, 10_000, 10_000));
-        grid.place("a", buy(5000).withSlots(slot, slot));
+        grid.enrolDevice(new Device("buyer", "home-buyer", "left", DeviceKind.BATTERY, 10_000, 10_000, buyerMinWatts));
+        grid.place("a", buy(5000));
         grid.runPriceRounds();
-        grid.place("buyer", buy(5000).withSlots(slot, slot));
+        grid.place("buyer", buy(5000));
         grid.runPriceRounds();
         return grid;
     }
 
-    private static void offerRelief(TestGrid grid, int slot, int delayMillis) {
+    private static void offerRelief(TestGrid grid, int delayMillis) {
         grid.getNetwork().setPolicy(message -> List.of(delayMillis));
-        grid.place("c", sell(5000).withSlots(slot, slot).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE));
+        grid.place("c", sell(5000).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE));
     }
 
     /** Returns what the device has paid above the energy price. */
@@ -58,7 +62,7 @@ class ReliefLockTest {
         int saleCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createGrid.get();
-            offerRelief(grid, 1, MarketShard.TICK_MILLIS);
+            offerRelief(grid, MarketShard.TICK_MILLIS);
             grid.runTicks(tickCount);
             disturbRound.accept(grid);
             grid.runTicks(TICKS_PER_MINUTE);
@@ -80,7 +84,7 @@ class ReliefLockTest {
     @ParameterizedTest
     @ValueSource(strings = {"left", "right", "substation"})
     void cancelDuringAPartitionGainsNoMoney(String isolatedId) {
-        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
             grid.getNetwork().isolateMarket(isolatedId);
             grid.runTicks(TICKS_PER_MINUTE);
             tryCancel(grid, "buyer");
@@ -93,7 +97,7 @@ class ReliefLockTest {
     void neighbourCannotTakeTheCapacityOfALockedOffer() {
         assertPremiumIsFunded(
                 () -> {
-                    TestGrid grid = createCongestedTree(1);
+                    TestGrid grid = createCongestedTree();
                     grid.setLimits("right", 20_000, 10_000);
                     grid.runPriceRounds();
                     return grid;
@@ -106,7 +110,7 @@ class ReliefLockTest {
     void crossingSkipsALockedBuyer() {
         assertPremiumIsFunded(
                 () -> {
-                    TestGrid grid = createCongestedTree(1);
+                    TestGrid grid = createCongestedTree(0);
                     grid.apply(new Operation.SetLimit("left", toSlotMillis(2), toSlotMillis(3), 0, 0));
                     grid.runPriceRounds();
                     grid.amend("buyer", buy(5000).withSlots(1, 2));
@@ -121,7 +125,7 @@ class ReliefLockTest {
     void lockFollowsAnOrderToAnotherRow() {
         assertPremiumIsFunded(
                 () -> {
-                    TestGrid grid = createCongestedTree(1);
+                    TestGrid grid = createCongestedTree();
                     grid.place("b", buy(1).withSlots(5, 5));
                     grid.submit("a", Action.PLACE, "second", buy(1).withSlots(5, 5), Command.NO_QUOTE);
                     grid.amend("buyer", buy(5000));
@@ -144,8 +148,8 @@ class ReliefLockTest {
     @ValueSource(strings = {"left", "right", "substation"})
     void roundSurvivesALeaderChangeAStallAndAMove(String marketId) {
         assertPremiumIsFunded(
-                () -> createCongestedTree(1), grid -> grid.getShard(marketId).changeLeader(0));
-        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+                () -> createCongestedTree(), grid -> grid.getShard(marketId).changeLeader(0));
+        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
             grid.advanceClocks(0, 1500);
             grid.deliverMessages();
             grid.moveMarket(marketId, grid.getShard(marketId.equals("left") ? "substation" : "left"));
@@ -156,8 +160,8 @@ class ReliefLockTest {
     @ParameterizedTest
     @ValueSource(ints = {500, 750})
     void reliefTradesOnASlowLink(int delayMillis) {
-        TestGrid grid = createCongestedTree(1);
-        offerRelief(grid, 1, delayMillis);
+        TestGrid grid = createCongestedTree();
+        offerRelief(grid, delayMillis);
         grid.runTicks(TICKS_PER_MINUTE / 2);
 
         assertThat(List.of(sumPremiums(grid, "buyer"), -sumPremiums(grid, "c"))).containsOnly(5000L * PREMIUM_PRICE);
@@ -167,8 +171,8 @@ class ReliefLockTest {
     void lockEndsWithItsSlot() {
         int lockedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
-            TestGrid grid = createCongestedTree(1);
-            offerRelief(grid, 1, MarketShard.TICK_MILLIS);
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
             grid.runTicks(tickCount);
             grid.getNetwork().isolateMarket("substation");
             grid.runTicks(TICKS_PER_MINUTE);
@@ -186,7 +190,7 @@ class ReliefLockTest {
     @ExpectedFailure(
             "a buyer that stays cut off after the sale until its slot has begun buys less energy than was sold")
     void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
-        assertPremiumIsFunded(() -> createCongestedTree(1), grid -> {
+        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
             grid.getNetwork().isolateMarket("left");
             grid.runPriceRounds();
             grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
