@@ -67,7 +67,7 @@ class ReliefLockTest {
             disturbRound.accept(grid);
             grid.runTicks(TICKS_PER_MINUTE);
 
-            assertThat(sumPremiums(grid, "buyer"))
+            assertThat(sumPremiums(grid, "a") + sumPremiums(grid, "buyer"))
                     .as("tickCount %d", tickCount)
                     .isGreaterThanOrEqualTo(-sumPremiums(grid, "c"));
             saleCount += sumPremiums(grid, "c") < 0 ? 1 : 0;
@@ -84,7 +84,7 @@ class ReliefLockTest {
     @ParameterizedTest
     @ValueSource(strings = {"left", "right", "substation"})
     void cancelDuringAPartitionGainsNoMoney(String isolatedId) {
-        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
             grid.getNetwork().isolateMarket(isolatedId);
             grid.runTicks(TICKS_PER_MINUTE);
             tryCancel(grid, "buyer");
@@ -120,36 +120,23 @@ class ReliefLockTest {
                 grid -> grid.place("b", sell(5000).withSlots(2, 2)));
     }
 
-    /** So many orders of one device make the feeder regroup the rows of all orders. */
+    /** So many orders of one device make the feeder regroup its rows, and one of them would take a part of the buyer's power. */
     @Test
     void lockFollowsAnOrderToAnotherRow() {
-        assertPremiumIsFunded(
-                () -> {
-                    TestGrid grid = createCongestedTree();
-                    grid.place("b", buy(1).withSlots(5, 5));
-                    grid.submit("a", Action.PLACE, "second", buy(1).withSlots(5, 5), Command.NO_QUOTE);
-                    grid.amend("buyer", buy(5000));
-                    grid.submit("buyer", Action.PLACE, "second", buy(5000).withSlots(6, 6), Command.NO_QUOTE);
-                    return grid;
-                },
-                grid -> {
-                    for (int index = 0; index < 15; index++) {
-                        grid.submit(
-                                "b",
-                                Action.PLACE,
-                                "order-" + index,
-                                buy(1).withSlots(5, 5).withPower(10),
-                                Command.NO_QUOTE);
-                    }
-                });
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+            for (int index = 0; index < 15; index++) {
+                grid.submit("a", Action.PLACE, "order-" + index, buy(50).withPower(100), Command.NO_QUOTE);
+            }
+        });
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"left", "right", "substation"})
     void roundSurvivesALeaderChangeAStallAndAMove(String marketId) {
         assertPremiumIsFunded(
-                () -> createCongestedTree(), grid -> grid.getShard(marketId).changeLeader(0));
-        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
+                ReliefLockTest::createCongestedTree,
+                grid -> grid.getShard(marketId).changeLeader(0));
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
             grid.advanceClocks(0, 1500);
             grid.deliverMessages();
             grid.moveMarket(marketId, grid.getShard(marketId.equals("left") ? "substation" : "left"));
@@ -190,7 +177,7 @@ class ReliefLockTest {
     @ExpectedFailure(
             "a buyer that stays cut off after the sale until its slot has begun buys less energy than was sold")
     void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
-        assertPremiumIsFunded(() -> createCongestedTree(), grid -> {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
             grid.getNetwork().isolateMarket("left");
             grid.runPriceRounds();
             grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
