@@ -17,10 +17,10 @@
 | After a stall or a move, the queue took the allowance that came with a purchase | A feeder answers the step first | `roundSurvivesALeaderChangeAStallAndAMove` |
 | A link that looked stale lost its share, so rounds failed on slow links | Reserved shares ignore the link's age, and earlier steps allow twice the age | `reliefTradesOnASlowLink` |
 
-- **Test:** Those above, `ReliefTest.withdrawnBidGainsNoMoneyBetweenShards`, and `ReliefFundingPropertiesTest`, in which 18 of 150 seeds
+- **Test:** Those above, `ReliefTest.withdrawnBidGainsNoMoneyBetweenShards`, and `ReliefFundingPropertiesTest`, in which 9 of 150 seeds
   fail without the fix.
-- **Cost:** Availability, if a partition begins between a lock and its trade. Until it heals or the round's slots end, the locked homes
-  wait, and the markets that wait for the round move no allowance in those slots and run no other round.
+- **Cost:** Availability, if a partition begins between a lock and its trade. Until it heals or the round's slots end, a locked home's
+  queued orders and its commands in those slots wait, and the markets that wait for the round move no allowance in those slots and run no other round.
 
 ## Still open
 

@@ -3,13 +3,16 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The offers and bids that the open relief round has counted at a feeder. Between shards the sellers fill before the buyers, so
  * an order that changed during the round would leave a seller's premium unpaid. The homes of these orders are therefore
- * <i>locked</i> until they have traded, the round has closed or the slot has ended: their commands are deferred, and they get no
- * other fill.
+ * <i>locked</i> until they have traded, the round has closed or the slot has ended: their conflicting commands are deferred, and
+ * their queued orders get no other fill.
  */
 final class ReliefReservations {
     /** How long no round counts a home after one has deferred its command, so that successive rounds cannot starve the retry. */
@@ -46,10 +49,10 @@ final class ReliefReservations {
                 && (!retryingHomes.get(book.orders.getHome(order)) || getRealMillis() >= retryEndMillis);
     }
 
-    /** Returns whether the home of {@code device} is locked, and if so keeps it out of the next rounds. */
-    boolean deferCommand(int device) {
+    /** Returns whether {@code command} conflicts with a lock, and if so keeps the home out of the next rounds. */
+    boolean deferCommand(int device, Command command) {
         int home = book.devices.getHome(device);
-        if (!lockedHomes.get(home)) {
+        if (!lockedHomes.get(home) || streamLocks().noneMatch(lock -> conflictsWith(lock, device, command))) {
             return false;
         }
         if (getRealMillis() >= retryEndMillis) {
@@ -58,6 +61,24 @@ final class ReliefReservations {
         retryingHomes.set(home);
         retryEndMillis = getRealMillis() + RETRY_WINDOW_MILLIS;
         return true;
+    }
+
+    /** Another order of the home in the locked slot could take the device's rating, or raise the locked order's cost floor. */
+    private boolean conflictsWith(Reservation lock, int device, Command command) {
+        if (lock.device == device && lock.orderId.equals(command.orderId())) {
+            return true;
+        }
+        OrderTerms terms = command.terms();
+        int slot = Horizon.toSlot(book.horizon.findTradingRow(lock.rowId));
+        return terms != null
+                && book.devices.getHome(lock.device) == book.devices.getHome(device)
+                && terms.earliestStartMillis() < book.horizon.getEndSecond(slot) * 1000
+                && terms.deadlineMillis() > book.horizon.getStartMillis(slot);
+    }
+
+    private Stream<Reservation> streamLocks() {
+        return Stream.concat(sales.stream(), purchases.stream())
+                .filter(reservation -> reservation.locked && book.horizon.findTradingRow(reservation.rowId) >= 0);
     }
 
     boolean hasLocks() {
@@ -79,9 +100,7 @@ final class ReliefReservations {
     private void updateLocks() {
         int oldCount = lockedHomes.cardinality();
         lockedHomes.clear();
-        Stream.concat(sales.stream(), purchases.stream())
-                .filter(reservation -> reservation.locked && book.horizon.findTradingRow(reservation.rowId) >= 0)
-                .forEach(reservation -> lockedHomes.set(book.devices.getHome(reservation.device)));
+        streamLocks().forEach(lock -> lockedHomes.set(book.devices.getHome(lock.device)));
         if (lockedHomes.cardinality() < oldCount) {
             // A pass over the queue may have skipped these homes.
             book.offers.markImproved(0, book.horizon.getSlotCount(), ScanPriority.PROMPT);

@@ -17,6 +17,7 @@ import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.book.ReliefReservations.Reservation;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -79,8 +80,8 @@ final class ReliefTrader implements ReliefExecutor {
     public void startStep(ReliefCall request) {}
 
     @Override
-    public boolean deferCommand(int device) {
-        return reservations.deferCommand(device);
+    public boolean deferCommand(int device, Command command) {
+        return reservations.deferCommand(device, command);
     }
 
     @Override

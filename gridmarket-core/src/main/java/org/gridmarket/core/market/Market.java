@@ -159,7 +159,7 @@ final class Market {
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
         Feeder feeder = (Feeder) allocator;
-        if (feeder.getReliefExecutor().deferCommand(device)) {
+        if (feeder.getReliefExecutor().deferCommand(device, command)) {
             return CommandOutcome.DEFERRED;
         }
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));

@@ -4,6 +4,7 @@ import java.util.List;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.order.Command;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of relief rounds: on orders at a feeder, and through the children at any other node. */
@@ -21,8 +22,8 @@ public interface ReliefExecutor {
 
     void startStep(ReliefCall request);
 
-    /** Returns whether the open round has locked the home of {@code device}, whose command must then wait. */
-    default boolean deferCommand(int device) {
+    /** Returns whether the open round has a lock with which {@code command} conflicts, so that it must wait. */
+    default boolean deferCommand(int device, Command command) {
         return false;
     }
 

@@ -155,7 +155,7 @@ class ReliefLockTest {
     }
 
     @Test
-    void lockEndsWithItsSlot() {
+    void lockHoldsOnlyItsSlotAndEndsWithIt() {
         int lockedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createCongestedTree();
@@ -164,6 +164,9 @@ class ReliefLockTest {
             grid.getNetwork().isolateMarket("substation");
             grid.runTicks(TICKS_PER_MINUTE);
             lockedCount += tryCancel(grid, "buyer") instanceof CommandOutcome.Deferred ? 1 : 0;
+            assertThat(grid.submit("c", Action.PLACE, "later", sell(1000).withSlots(2, 2), Command.NO_QUOTE)
+                            .filledWh())
+                    .isEqualTo(1000);
             grid.advanceThroughGates(2);
 
             for (String deviceId : List.of("buyer", "c")) {

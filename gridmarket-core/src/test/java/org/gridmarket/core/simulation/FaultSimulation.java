@@ -1,8 +1,12 @@
 package org.gridmarket.core.simulation;
 
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 
 /** One deterministic run: a random tree on up to four shards under random input and faults, then healing. */
 public final class FaultSimulation {
@@ -43,8 +47,17 @@ public final class FaultSimulation {
         faults.healFaults();
         ProgressChecker progress = new ProgressChecker(grid);
         progress.awaitProgress();
+        checkLocksHaveEnded();
         progress.checkCutOffFeeders();
         grid.finishAudit();
+    }
+
+    /** This amendment conflicts with every relief lock of the device's home, and is refused without one. */
+    private void checkLocksHaveEnded() {
+        for (String deviceId : grid.listDeviceIds()) {
+            TestOrder order = TestOrder.buy(1).withWindow(0, Limits.MAX_TIME_MILLIS);
+            grid.submit(deviceId, Action.AMEND, "absent", order, Command.NO_QUOTE);
+        }
     }
 
     private void runStep() {

@@ -168,25 +168,30 @@ public final class RandomWorkload {
         }
     }
 
-    /** Submits a place, amendment or cancel. A few are meant to be refused. */
+    /** Submits a place, amendment or cancel. A few are meant to be refused. One that a relief lock defers is dropped. */
     public void submitCommand() {
         DeviceDetail device = grid.getDevice(random.chooseElement(grid.listDeviceIds()));
         long quoteVersion = random.drawChance(10)
                 ? grid.getQuote(device.device().feederId()).version() - random.drawInt(0, 5)
                 : Command.NO_QUOTE;
-        String deviceId = device.device().id();
         if (device.orders().isEmpty() || random.drawChance(40)) {
             TestOrder order = drawOrder(random.drawChance(58) ? Side.BUY : Side.SELL);
-            grid.submit(deviceId, Action.PLACE, "order-" + random.drawInt(1, 30), order, quoteVersion);
+            executeCommand(device, Action.PLACE, "order-" + random.drawInt(1, 30), order, quoteVersion);
         } else {
             DeviceDetail.Order order = random.chooseElement(device.orders());
-            grid.submit(
-                    deviceId,
+            executeCommand(
+                    device,
                     random.drawChance(60) ? Action.AMEND : Action.CANCEL,
                     order.orderId(),
                     drawOrder(order.terms().side()),
                     quoteVersion);
         }
+    }
+
+    private void executeCommand(
+            DeviceDetail device, Action action, String orderId, TestOrder order, long quoteVersion) {
+        OrderTerms terms = action == Action.CANCEL ? null : order.toTerms();
+        grid.execute(new Command(device.device().id(), device.nextSequence(), action, orderId, terms, quoteVersion));
     }
 
     private TestOrder drawOrder(Side side) {
