@@ -33,7 +33,6 @@ class DivergedLeaderTest {
     void startCluster() throws IOException {
         cluster = new ShardCluster(directory);
         client = TestClient.loadGrid(cluster);
-        ShardRecoveryTest.moveLeader(cluster, "a");
     }
 
     @AfterEach
@@ -75,6 +74,7 @@ class DivergedLeaderTest {
 
     /** Applies an operation that is in no log. */
     private void corruptLeaderState() {
+        ShardRecoveryTest.moveLeader(cluster, "a");
         ShardLeader leader = cluster.getHost("a").requireLeader(FAR_SHARD);
         Operation operation = new Operation.EnrolDevices(
                 "far", List.of(new Device("unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));

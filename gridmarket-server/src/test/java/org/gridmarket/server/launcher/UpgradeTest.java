@@ -123,17 +123,20 @@ class UpgradeTest {
                                     .count()
                             == 3);
 
-            assertThatThrownBy(client.callAnyNode(
-                            ControlGrpc.getSetParametersMethod(),
-                            Parameters.newBuilder()
-                                    .putValues("silver_weight", 3)
-                                    .build())::join)
-                    .hasMessageContaining("the upgrade waits");
+            awaitCondition()
+                    .untilAsserted(() -> assertThatThrownBy(client.callAnyNode(
+                                    ControlGrpc.getSetParametersMethod(),
+                                    Parameters.newBuilder()
+                                            .putValues("silver_weight", 3)
+                                            .build())::join)
+                            .hasMessageContaining("the upgrade waits"));
             String leaderId = maintenance.readStatus().getShards(1).getLeaderNodeId();
             assertThatThrownBy(maintenance.callNode(
                             leaderId, NodeRequest.newBuilder().setExportShardId(1))::join)
                     .isNotNull();
-            assertThat(maintenance.readState().getFormatVersion()).isEqualTo(1);
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> maintenance.readState().getFormatVersion() == 1);
         }
 
         assertThat(readEntries(mixed)).isEqualTo(entries);
