@@ -253,6 +253,10 @@ class ShardServicesTest {
                 AGGREGATOR, OpenStream.newBuilder().addQuoteMarketIds("far").addQuoteMarketIds("absent"))) {
             QuoteBatch first = stream.readItem().getQuotes();
             QuoteBatch second = stream.readItem().getQuotes();
+            // The first batch can already have the version of a concurrent tick, whose own batch is then empty.
+            if (second.getUpdatesCount() == 0) {
+                second = stream.readItem().getQuotes();
+            }
 
             assertThat(first.getUpdatesList())
                     .extracting(QuoteUpdate::getMarketId)
