@@ -37,6 +37,11 @@ class FaultSimulationTest {
         checkSeeds(RandomWorkload.Profile.TIGHT, 100);
     }
 
+    @Test
+    void invariantsHoldWithBaseLoadAboveLimits() throws Exception {
+        checkSeeds(RandomWorkload.Profile.OVERLOAD, 200);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {3, 4, 5, 6})
     void invariantsHoldOverSeveralDaysOfTheDefaultPolicy(long seed) {
