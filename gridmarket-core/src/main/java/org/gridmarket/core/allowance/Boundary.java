@@ -231,8 +231,14 @@ public final class Boundary {
         return (rows.get(row, Row.TERMS) & Signal.BELOW_ZERO) != 0;
     }
 
-    /** Limits a {@link Summary#LOWEST_FLOOR} of {@code row} to the flow that the opposite capacity can carry. */
+    /**
+     * Limits a {@link Summary#LOWEST_FLOOR} of {@code row} to the flow that the opposite capacity can carry. A recovering
+     * market cannot request the allowance for any.
+     */
     long capLowestFloor(int row, long watts) {
+        if (recoveryPhase != RecoveryPhase.NONE) {
+            return 0;
+        }
         return Math.min(0, Math.max(watts, -capacity.getWatts(Horizon.toOppositeRow(row))));
     }
 

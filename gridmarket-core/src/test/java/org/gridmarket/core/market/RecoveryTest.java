@@ -19,6 +19,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
@@ -148,9 +149,46 @@ class RecoveryTest {
 
     @Test
     void shardsThatLoseDifferentEntriesResumeInsideTheLimit() {
+        checkRandomRollbacks(0);
+    }
+
+    @Test
+    void recoveringFeederIsNotCutBelowZero() {
+        createGrid(0, 0, 1, 2);
+        grid.place("b", TestOrder.sell(2000));
+        grid.place("a", buy(2000).withLevel(ServiceLevel.BRONZE));
+        placeAndClear("c", buy(5000).withLevel(ServiceLevel.GOLD));
+        placeAndClear(
+                "d",
+                TestOrder.sell(10_000)
+                        .withPower(20_000)
+                        .withWindow(TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2) - 1000));
+        assertThat(grid.getMarket("left").slots().get(1).exportFlow().allowanceWatts())
+                .isZero();
+
+        grid.setLimits("gsp", 7000, LIMIT_WATTS);
+        prepareRollback("gsp", true).run();
+        prepareRollback("left", true).run();
+        grid.runTicks(60);
+
+        assertThat(countRecoveringMarkets()).isZero();
+        assertThat(sumWatts(1, "a", "b", "c")).isLessThanOrEqualTo(7000);
+    }
+
+    @Test
+    void shardsThatLoseDifferentEntriesKeepNoBuyThatBaseLoadExcludes() {
+        checkRandomRollbacks(LIMIT_WATTS + 3000);
+    }
+
+    /** The root has {@code baseLoadWatts} of base load in slot 1, and assumes as much in slot 2. */
+    private void checkRandomRollbacks(long baseLoadWatts) {
         for (int seed = 0; seed < Integer.getInteger("recoverySeedCount", 200); seed++) {
             Random random = new Random(seed);
             createGrid(0, random.nextInt(2), random.nextInt(3), random.nextInt(4));
+            if (baseLoadWatts != 0) {
+                CapacityChangeTest.setBaseLoad(grid, "gsp", baseLoadWatts);
+                grid.runPriceRounds();
+            }
             grid.getNetwork()
                     .setPolicy(message ->
                             random.ints(random.nextInt(3), 0, 600).boxed().toList());
@@ -173,9 +211,11 @@ class RecoveryTest {
                     .isZero();
             for (int round = 0; round < 3; round++) {
                 for (int slot = 1; slot <= 2; slot++) {
-                    assertThat(Math.abs(sumWatts(slot, "a", "b", "c", "d")))
+                    assertThat(sumWatts(slot, "a", "b", "c", "d") + baseLoadWatts)
                             .as("flow, seed %d", seed)
-                            .isLessThanOrEqualTo(LIMIT_WATTS);
+                            .isBetween(
+                                    (long) -LIMIT_WATTS,
+                                    hasBuy(slot) ? LIMIT_WATTS : Math.max(LIMIT_WATTS, baseLoadWatts));
                 }
                 submitRandomCommands(random);
             }
@@ -236,6 +276,10 @@ class RecoveryTest {
                 .filter(fill -> fill.startMillis() == TestGrid.toSlotMillis(slot))
                 .mapToLong(DeviceDetail.Fill::powerWatts)
                 .sum();
+    }
+
+    private boolean hasBuy(int slot) {
+        return grid.listDeviceIds().stream().anyMatch(deviceId -> sumWatts(slot, deviceId) > 0);
     }
 
     private int countRecoveringMarkets() {
