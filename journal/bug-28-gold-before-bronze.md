@@ -5,7 +5,9 @@
 - **Cause:** `TargetPlanner.computeCurtailedFloor` never cut a floor below zero.
 - **Fix:** A summary reports the lowest floor that the subtree's opposite capacities allow, and a mandatory target may go down to it. The
   flag `BELOW_ZERO` tells such an order from a target that only repeats a negative floor. Relief that a waiting curtailment will remove
-  does not count: without that, two cases of `CurtailmentDeadlockTest` never finish.
+  does not count: without that, two cases of `CurtailmentDeadlockTest` never finish. A market that recovers or is cut off is not cut
+  below zero, because it can get no grant: `RecoveryTest.recoveringFeederIsNotCutBelowZero` and
+  `FirmFlowTest.deratingDoesNotWaitForBronzeBesideASellerOnACutOffFeeder` fail without those exceptions.
 - **Test:** `FirmFlowTest.bronzeBesideASellerIsCurtailedBeforeGold`, which fails without the fix, and
   `bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows`.
 - **Cost:** One column in a summary. Such a cut may need a grant in the opposite direction first.

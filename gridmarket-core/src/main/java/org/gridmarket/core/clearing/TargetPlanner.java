@@ -146,9 +146,11 @@ final class TargetPlanner {
         Apportionment.interpolate(targets, upperBounds, limit);
     }
 
-    /** The relief that waiting curtailments will remove cannot offset a cut. */
+    /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child gets no grant for one. */
     private static long getLowestFloor(Child child, int row) {
-        long watts = child.getSummary(row, Summary.LOWEST_FLOOR) + child.getRequiredWatts(row);
+        long watts = child.getLink().isFresh()
+                ? child.getSummary(row, Summary.LOWEST_FLOOR) + child.getRequiredWatts(row)
+                : 0;
         return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
     }
 

@@ -72,6 +72,25 @@ class FirmFlowTest {
         assertThat(grid.sumEnergyWh("c")).isEqualTo(1500);
     }
 
+    @Test
+    void deratingDoesNotWaitForBronzeBesideASellerOnACutOffFeeder() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 300_000, 100_000)
+                .assignShards(4)
+                .build();
+        grid.place("d", sell(3500));
+        grid.place("a", buy(3500).withLevel(ServiceLevel.GOLD));
+        grid.place("c", buy(3500).withLevel(ServiceLevel.BRONZE));
+        grid.setLimits("substation", 7000, 300_000);
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("right");
+
+        grid.apply(new Operation.SetLimit("substation", toSlotMillis(1), toSlotMillis(2), 3000, 300_000));
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(3000);
+    }
+
     @ParameterizedTest
     @CsvSource({"100000, 3500, 1500", "1000, 2000, 3000"})
     void bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows(long importWatts, long goldWh, long bronzeWh) {
