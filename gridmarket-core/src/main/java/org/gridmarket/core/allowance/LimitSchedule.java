@@ -96,6 +96,13 @@ final class LimitSchedule {
                         && Math.max(entry.limit().startMillis(), nowMillis) == Math.max(limit.startMillis(), nowMillis))
                 .toList();
         boolean isRemoval = limit.watts() == ScheduledLimit.NORMAL;
+        long sameStartCount = candidates.stream()
+                .filter(entry -> entry.hasStart(limit.startMillis()))
+                .count();
+        if (isRemoval && sameStartCount > 1) {
+            throw new InvalidInputException(sameStartCount
+                    + " limits have this start and end; give replace, with the limit that is to remain or with normal");
+        }
         boolean needsStart = isRemoval && limit.startMillis() != 0;
         Optional<Entry> superseded = candidates.stream()
                 .filter(entry -> entry.hasStart(limit.startMillis()) || !(needsStart || entry.isPlanned()))

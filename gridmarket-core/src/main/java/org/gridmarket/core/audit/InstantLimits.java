@@ -12,15 +12,10 @@ final class InstantLimits {
     private final Direction direction;
     private final List<Entry> entries = new ArrayList<>();
 
-    /** A limit with its requested start, and the time by which its change had executed. */
-    private record Entry(ScheduledLimit limit, long changeMillis) {
-        /** Returns whether its start may have been in the past, so that the market lists it from a later time. */
-        boolean isUnplanned() {
-            return limit.startMillis() < changeMillis;
-        }
-
+    /** @param isUnplanned whether the requested start may have been in the past when the change executed */
+    private record Entry(ScheduledLimit limit, boolean isUnplanned) {
         Entry withPeriod(long startMillis, long endMillis) {
-            return new Entry(limit.withPeriod(startMillis, endMillis), changeMillis);
+            return new Entry(limit.withPeriod(startMillis, endMillis), isUnplanned);
         }
     }
 
@@ -43,7 +38,8 @@ final class InstantLimits {
             }
             if (watts != ScheduledLimit.NORMAL) {
                 entries.add(new Entry(
-                        new ScheduledLimit(direction, change.startMillis(), change.endMillis(), watts), changeMillis));
+                        new ScheduledLimit(direction, change.startMillis(), change.endMillis(), watts),
+                        change.startMillis() < changeMillis));
             }
         } else if (change.replace()) {
             entries.replaceAll(entry -> {

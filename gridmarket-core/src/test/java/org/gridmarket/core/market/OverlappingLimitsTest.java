@@ -76,6 +76,22 @@ class OverlappingLimitsTest {
         assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactly(1000L, 16_000L);
     }
 
+    @Test
+    void removalIsRefusedIfAReplacementGaveTwoLimitsItsPeriod() {
+        grid.apply(new Operation.SetLimit(
+                "feeder",
+                NO_START,
+                toSlotMillis(4),
+                ScheduledLimit.NORMAL,
+                ScheduledLimit.UNCHANGED,
+                /* replace= */ true));
+
+        assertThatThrownBy(() -> setImportLimit(toSlotMillis(4), ScheduledLimit.NORMAL))
+                .hasMessageContaining("2 limits");
+
+        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactlyInAnyOrder(0L, 15_000L);
+    }
+
     private List<ScheduledLimit> listLimits() {
         return grid.getQueries("feeder").findMarket("feeder").scheduledLimits();
     }
