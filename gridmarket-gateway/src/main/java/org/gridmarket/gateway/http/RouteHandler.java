@@ -88,6 +88,7 @@ final class RouteHandler extends Handler.Abstract {
         private Quotas.@Nullable Reservation reservation;
         private CompletableFuture<Response> handlerResponse = new CompletableFuture<>();
         private int bodyBytes;
+        private int retainedBytes;
 
         Exchange(org.eclipse.jetty.server.Request request, org.eclipse.jetty.server.Response output) {
             super(request);
@@ -196,8 +197,12 @@ final class RouteHandler extends Handler.Abstract {
                 reserveMemory(content.length);
                 return new Response(response.status(), response.headers(), (Response.FixedBody) () -> content);
             }
-            if (reservation != null) {
+            if (reservation != null && response.body() instanceof Response.StreamedBody body) {
+                // The cap admits one response of any size, because its commands have executed.
+                int byteCount = (int) Math.min(body.getRetainedBytes(), limits.maxBufferedBytes() / 4 * 3L);
+                reservation.resize(byteCount);
                 reservation.addStream();
+                retainedBytes = byteCount;
             }
             return response;
         }
@@ -215,7 +220,7 @@ final class RouteHandler extends Handler.Abstract {
         /** Without a token, a body is small and a large response is a static file that all requests share. */
         private void reserveMemory(int byteCount) {
             if (reservation != null) {
-                reservation.resize(byteCount);
+                reservation.resize(retainedBytes + byteCount);
             }
         }
     }

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.RateLimiter;
 import org.gridmarket.protocol.access.Role;
@@ -336,7 +335,6 @@ class HttpServerTest {
     }
 
     @Test
-    @ExpectedFailure("the quota counts only the present chunk")
     void countsWhatAStreamedBodyRetainsButAdmitsOne() throws IOException {
         router.add(
                 GET,
