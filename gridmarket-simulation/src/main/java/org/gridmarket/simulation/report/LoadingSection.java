@@ -38,9 +38,7 @@ final class LoadingSection {
         double[] sortPeakPercents(List<AssetLoading> assets) {
             return assets.stream()
                     .collect(Collectors.toMap(
-                            AssetLoading::getNodeId,
-                            asset -> usage.apply(asset).peak().getLoadingPercent(),
-                            Math::max))
+                            AssetLoading::getNodeId, asset -> usage.apply(asset).maxLoadingPercent(), Math::max))
                     .values()
                     .stream()
                     .mapToDouble(Double::doubleValue)

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.simulation.statistics.NodeLoading;
 import org.gridmarket.simulation.statistics.RunStatistics;
 import org.gridmarket.simulation.statistics.Summary;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes {@code report.html}. */
 public final class Report {
     public static final String FILE_NAME = "report.html";
+
+    private static final int MAX_GAP_EXAMPLES = 10;
 
     private static final String HEAD = """
             <!doctype html>
@@ -40,6 +43,7 @@ public final class Report {
         Html html = new Html();
         writeHeader(html, title, summary);
         writeExcludedInput(html, summary);
+        writeForecastGaps(html, market);
         ReinforcementSection.writeTo(html, market.getRankedAssets());
         new LoadingSection(allocations).writeTo(html);
         new ServiceSection(allocations).writeTo(html);
@@ -98,6 +102,24 @@ public final class Report {
         }
         refusalCounts.forEach((reason, count) ->
                 html.addElement("p", "Commands refused as " + reason + ": " + Labels.formatCount(count)));
+        html.closeElement("div");
+    }
+
+    private static void writeForecastGaps(Html html, RunStatistics run) {
+        List<String> nodeIds = run.getLoading().getNodes().stream()
+                .filter(NodeLoading::hasForecastGap)
+                .map(node -> node.getNode().id())
+                .toList();
+        if (nodeIds.isEmpty()) {
+            return;
+        }
+        html.openElement("div", "class", "warning");
+        html.addElement("strong", "Nodes with a gap in their base load: " + Labels.formatCount(nodeIds.size()));
+        html.addElement(
+                "p",
+                "The market assumed each node's extreme load there. Hours at the limit and unserved energy count that load, and flows do not."
+                        + " The first are "
+                        + String.join(", ", nodeIds.subList(0, Math.min(MAX_GAP_EXAMPLES, nodeIds.size()))) + ".");
         html.closeElement("div");
     }
 

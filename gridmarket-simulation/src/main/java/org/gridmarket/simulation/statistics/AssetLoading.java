@@ -27,7 +27,7 @@ public record AssetLoading(
         long recoverableWh) {
     private static final Comparator<AssetLoading> RANKING = Comparator.<AssetLoading>comparingLong(
                     asset -> asset.usage.excessWh() + asset.unservedWh)
-            .thenComparingDouble(asset -> asset.usage.peak().getLoadingPercent())
+            .thenComparingDouble(asset -> asset.usage.maxLoadingPercent())
             .reversed();
 
     /** Returns both directions of every node, by descending excess plus unserved energy, and then by peak loading. */

@@ -12,6 +12,7 @@ public final class DeviceRecord {
     final int homeIndex;
     final int maxImportWatts;
     final int maxExportWatts;
+    final int minPowerWatts;
     private long lastSequence;
     private @Nullable OrderRecord newestOrder;
 
@@ -21,6 +22,7 @@ public final class DeviceRecord {
         this.homeIndex = homeIndex;
         this.maxImportWatts = (int) device.maxImportWatts();
         this.maxExportWatts = (int) device.maxExportWatts();
+        this.minPowerWatts = (int) device.minPowerWatts();
     }
 
     public long takeSequence() {

@@ -31,6 +31,7 @@ final class FeederRecord {
     /** Power times duration, which is exact, whereas each change rounds its energy to whole Wh. */
     final SlotSeries importJoules;
 
+    final SlotSeries bookedImportWatts;
     final SlotSeries unmanagedImportJoules;
     private final Map<OrderClass, ServiceTally> talliesByClass = new HashMap<>();
     private final List<OrderRecord> orders = new ArrayList<>();
@@ -42,6 +43,7 @@ final class FeederRecord {
     FeederRecord(String id, SlotGrid grid) {
         this.id = id;
         this.importJoules = new SlotSeries(grid);
+        this.bookedImportWatts = new SlotSeries(grid);
         this.unmanagedImportJoules = new SlotSeries(grid);
     }
 

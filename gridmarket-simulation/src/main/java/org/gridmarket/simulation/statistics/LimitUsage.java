@@ -12,7 +12,13 @@ import org.gridmarket.core.network.Direction;
  * @param atLimitMillis the duration of the slots that were at or over the limit
  * @param excessWh the energy that flowed beyond the limit
  */
-public record LimitUsage(Sample peak, OverloadCause cause, long atLimitMillis, long overloadedMillis, long excessWh) {
+public record LimitUsage(
+        Sample peak,
+        double maxLoadingPercent,
+        OverloadCause cause,
+        long atLimitMillis,
+        long overloadedMillis,
+        long excessWh) {
     /** The flow and the limit of one slot. The flow is positive in the limit's direction. */
     public record Sample(long startMillis, long flowWatts, long limitWatts) {
         public long getHeadroomWatts() {
@@ -35,6 +41,7 @@ public record LimitUsage(Sample peak, OverloadCause cause, long atLimitMillis, l
         SlotGrid grid = run.getGrid();
         Sample peak = new Sample(grid.startMillis(), 0, node.getRatingWatts(direction));
         OverloadCause cause = OverloadCause.NONE;
+        double maxLoadingPercent = 0;
         long atLimitCount = 0;
         long overloadedCount = 0;
         long excessJoules = 0;
@@ -44,12 +51,14 @@ public record LimitUsage(Sample peak, OverloadCause cause, long atLimitMillis, l
             long baseWatts = direction.getSign() * node.getBaseWatts(slotIndex);
             NodeLoading.SlotLimit limit = node.computeLimit(slotIndex, direction);
             Sample sample = new Sample(startMillis, flowWatts, limit.meanWatts());
+            maxLoadingPercent = Math.max(maxLoadingPercent, sample.getLoadingPercent());
             long meanExcessWatts = sample.getExcessWatts();
             // The mean limit hides a derating that is shorter than the slot, although base load flows throughout.
             if (flowWatts >= baseWatts && baseWatts - limit.lowestWatts() > meanExcessWatts) {
                 sample = new Sample(startMillis, baseWatts, limit.lowestWatts());
                 meanExcessWatts = Math.max(meanExcessWatts, limit.permittedWatts() - limit.meanWatts());
             }
+            maxLoadingPercent = Math.max(maxLoadingPercent, sample.getLoadingPercent());
             if (slotIndex == 0 || sample.getHeadroomWatts() < peak.getHeadroomWatts()) {
                 peak = sample;
             }
@@ -62,10 +71,15 @@ public record LimitUsage(Sample peak, OverloadCause cause, long atLimitMillis, l
                 overloadedCount++;
                 excessJoules += meanExcessWatts * (grid.slotMillis() / 1000);
             }
-            atLimitCount += isOverloaded || (flowWatts > 0 && node.isAtLimit(flowWatts, limit)) ? 1 : 0;
+            long countedWatts =
+                    flowWatts + node.assumedWatts.get(direction.getIndex()).get(slotIndex);
+            boolean isDerated = limit.meanWatts() < node.getRatingWatts(direction);
+            atLimitCount +=
+                    isOverloaded || ((countedWatts > 0 || isDerated) && node.isAtLimit(countedWatts, limit)) ? 1 : 0;
         }
         return new LimitUsage(
                 peak,
+                maxLoadingPercent,
                 cause,
                 atLimitCount * grid.slotMillis(),
                 overloadedCount * grid.slotMillis(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.Network;
 
 /** The flow through every node, summed from base load and device events rather than read from the markets. */
@@ -29,7 +30,7 @@ public final class NetworkLoading {
     }
 
     /**
-     * Records the base load, limit or margin that {@code operation} sets. Each half hour's base load must be set once.
+     * Records the base load, supply, limit or margin that {@code operation} sets. Each half hour's base load must be set once.
      * Operations of different trees may be added concurrently.
      */
     public void addOperation(Operation operation) {
@@ -37,11 +38,18 @@ public final class NetworkLoading {
             getNode(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
             getNode(margin.marketId()).marginWatts = margin.marginWatts();
+        } else if (operation instanceof Operation.PublishSupply supply) {
+            supply.slots().forEach(getNode(supply.marketId()).supplyPrices::addSupply);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
+            NodeLoading owner = getNode(baseLoad.marketId());
             SlotSeries watts = new SlotSeries(grid);
             for (BaseLoad load : baseLoad.loads()) {
+                owner.forecastWatts.accept(load.watts());
                 for (long offset = 0; offset < BaseLoad.PERIOD_MILLIS; offset += grid.slotMillis()) {
                     watts.add(load.startMillis() + offset, load.watts());
+                    if (load.startMillis() + offset >= grid.startMillis()) {
+                        owner.forecastSlots.set(grid.getSlotIndex(load.startMillis() + offset));
+                    }
                 }
             }
             listPath(baseLoad.marketId()).forEach(node -> node.baseWatts.addAll(watts));
@@ -52,8 +60,33 @@ public final class NetworkLoading {
         listPath(feeder.id).forEach(node -> {
             node.deviceCount += feeder.deviceCount;
             node.importJoules.addAll(feeder.importJoules);
+            node.bookedImportWatts.addAll(feeder.bookedImportWatts);
             node.unmanagedImportJoules.addAll(feeder.unmanagedImportJoules);
         });
+    }
+
+    /** Counts each gap in a node's base load as its extreme in each direction, as the markets do. */
+    void addAssumedLoads(int slotCount) {
+        for (NodeLoading owner : nodesById.values()) {
+            List<NodeLoading> path = listPath(owner.getNode().id());
+            for (int slotIndex = 0; slotIndex < slotCount && owner.forecastWatts.getCount() > 0; slotIndex++) {
+                if (owner.forecastSlots.get(slotIndex)
+                        || !path.get(path.size() - 1).supplyPrices.hasSupply(slotIndex)) {
+                    continue;
+                }
+                owner.hasForecastGap = true;
+                long startMillis = grid.getSlotStartMillis(slotIndex);
+                for (Direction direction : Direction.BOTH) {
+                    long watts = Math.max(
+                            0,
+                            direction == Direction.IMPORT
+                                    ? owner.forecastWatts.getMax()
+                                    : -owner.forecastWatts.getMin());
+                    path.forEach(
+                            node -> node.assumedWatts.get(direction.getIndex()).add(startMillis, watts));
+                }
+            }
+        }
     }
 
     /** Returns the node and its ancestors, the root last. */

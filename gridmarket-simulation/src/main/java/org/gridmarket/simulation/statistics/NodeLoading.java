@@ -1,7 +1,9 @@
 package org.gridmarket.simulation.statistics;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
@@ -23,6 +25,22 @@ public final class NodeLoading {
     final SlotSeries baseWatts;
     final SlotSeries importJoules;
     final SlotSeries unmanagedImportJoules;
+
+    /** The net import of the fills as the markets book them: for the whole slot, however short they are. */
+    final SlotSeries bookedImportWatts;
+
+    /** By direction, the load that the markets assumed for the subtree's gaps in base load. */
+    final List<SlotSeries> assumedWatts;
+
+    /** The slots for which the node has a base load of its own, and the extremes of that load. */
+    final BitSet forecastSlots = new BitSet();
+
+    final LongSummaryStatistics forecastWatts = new LongSummaryStatistics();
+
+    /** Empty unless the node is a root. */
+    final SupplyPrices supplyPrices;
+
+    boolean hasForecastGap;
     long deviceCount;
     long rent;
     long marginWatts;
@@ -35,10 +53,18 @@ public final class NodeLoading {
         this.baseWatts = new SlotSeries(grid);
         this.importJoules = new SlotSeries(grid);
         this.unmanagedImportJoules = new SlotSeries(grid);
+        this.bookedImportWatts = new SlotSeries(grid);
+        this.assumedWatts = List.of(new SlotSeries(grid), new SlotSeries(grid));
+        this.supplyPrices = new SupplyPrices(grid);
     }
 
     public NetworkNode getNode() {
         return node;
+    }
+
+    /** Returns whether the node's own base load lacks a slot that had supply. */
+    public boolean hasForecastGap() {
+        return hasForecastGap;
     }
 
     public long getDeviceCount() {
@@ -74,8 +100,15 @@ public final class NodeLoading {
         return flowWatts >= AT_LIMIT_SHARE * limit.lowestWatts() - marginWatts;
     }
 
+    /** Returns the flow that the market counted against the limit. It is positive in {@code direction}. */
+    long computeCountedWatts(int slotIndex, Direction direction) {
+        long bookedWatts = getBaseWatts(slotIndex) + bookedImportWatts.get(slotIndex);
+        return Math.max(direction.getSign() * getFlowWatts(slotIndex), direction.getSign() * bookedWatts)
+                + assumedWatts.get(direction.getIndex()).get(slotIndex);
+    }
+
     long computeUnsoldWatts(int slotIndex, Direction direction) {
-        long flowWatts = direction.getSign() * getFlowWatts(slotIndex);
+        long flowWatts = computeCountedWatts(slotIndex, direction);
         return Math.max(0, computeLimit(slotIndex, direction).meanWatts() - marginWatts - flowWatts);
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.simulation.statistics;
 
+import java.util.Map;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderRecord {
     static final long DAY_MILLIS = 86_400_000;
     private static final long NEVER = Long.MAX_VALUE;
+
+    record DeviceSlot(DeviceRecord device, Side side, int slotIndex) {}
 
     final DeviceRecord device;
     final String orderId;
@@ -56,14 +59,22 @@ final class OrderRecord {
         return Math.min(terms.energyWh(), Math.abs(importWh));
     }
 
-    /** Adds the import that the order causes with no market: full power from the start of its window. */
-    void addUnmanagedImport(SlotSeries importJoules, SlotGrid grid, long untilMillis) {
+    /**
+     * Adds the import that the order causes with no market: full power from the start of its window.
+     *
+     * @param usedWh the energy of the orders added so far, which share their device's rating
+     */
+    void addUnmanagedImport(SlotSeries importJoules, SlotGrid grid, long untilMillis, Map<DeviceSlot, Long> usedWh) {
         long watts = getMaxWatts();
         long endMillis = Math.min(untilMillis, Math.min(terms.deadlineMillis(), cancelledMillis));
         long remainingWh = terms.energyWh();
         for (long fromMillis = startMillis; fromMillis < endMillis && remainingWh > 0; ) {
             long toMillis = Math.min(endMillis, grid.getSlotStartMillis(grid.getSlotIndex(fromMillis) + 1));
             long energyWh = Math.min(remainingWh, Units.computeEnergyWh(watts, (toMillis - fromMillis) / 1000));
+            DeviceSlot slot = new DeviceSlot(device, terms.side(), grid.getSlotIndex(fromMillis));
+            long ratingWh = Units.computeEnergyWh(getRatingWatts(), grid.slotMillis() / 1000);
+            energyWh = Math.min(energyWh, ratingWh - usedWh.getOrDefault(slot, 0L));
+            usedWh.merge(slot, energyWh, Long::sum);
             importJoules.add(fromMillis, terms.side().getDirection().getSign() * energyWh * Units.SECONDS_PER_HOUR);
             remainingWh -= energyWh;
             fromMillis = toMillis;
@@ -80,12 +91,17 @@ final class OrderRecord {
                         startMillis,
                         terms.deadlineMillis(),
                         getMaxWatts(),
+                        Math.min(getMaxWatts(), terms.hasMinPower() ? terms.minPowerWatts() : device.minPowerWatts),
+                        terms.limitPrice(),
                         terms.energyWh(),
                         getServedWh());
     }
 
     private long getMaxWatts() {
-        return Math.min(
-                terms.maxPowerWatts(), terms.side() == Side.BUY ? device.maxImportWatts : device.maxExportWatts);
+        return Math.min(terms.maxPowerWatts(), getRatingWatts());
+    }
+
+    private long getRatingWatts() {
+        return terms.side() == Side.BUY ? device.maxImportWatts : device.maxExportWatts;
     }
 }

@@ -62,6 +62,7 @@ public final class RunStatistics {
         }
         shards.clear();
         feeders.forEach(loading::addFeeder);
+        loading.addAssumedLoads(slotCount);
         rankedAssets = AssetLoading.rankAssets(this);
     }
 

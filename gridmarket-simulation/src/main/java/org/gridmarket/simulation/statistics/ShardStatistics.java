@@ -80,6 +80,7 @@ public final class ShardStatistics {
             long startMillis = event.getChangeStartMillis(index);
             long seconds = (event.getChangeEndMillis(index) - startMillis) / 1000;
             device.feeder.importJoules.add(startMillis, event.getChangePowerWatts(index) * seconds);
+            device.feeder.bookedImportWatts.add(startMillis, event.getChangePowerWatts(index));
         }
     }
 
@@ -105,7 +106,8 @@ public final class ShardStatistics {
         countedUntilMillis = deadlineMillis;
         for (FeederRecord feeder : feedersById.values()) {
             List<OrderRecord> orders = feeder.removeEndedOrders(deadlineMillis);
-            orders.forEach(order -> order.addUnmanagedImport(feeder.unmanagedImportJoules, grid, timeMillis));
+            Map<OrderRecord.DeviceSlot, Long> usedWh = new HashMap<>();
+            orders.forEach(order -> order.addUnmanagedImport(feeder.unmanagedImportJoules, grid, timeMillis, usedWh));
             service.addOrders(feeder, orders);
         }
     }

@@ -7,4 +7,12 @@ import org.gridmarket.core.network.Direction;
  *
  * @param watts the most power that the order could take in {@code [startMillis, endMillis)}
  */
-record Shortfall(Direction direction, long startMillis, long endMillis, long watts, long requestedWh, long servedWh) {}
+record Shortfall(
+        Direction direction,
+        long startMillis,
+        long endMillis,
+        long watts,
+        long minWatts,
+        int limitPrice,
+        long requestedWh,
+        long servedWh) {}

@@ -17,6 +17,8 @@ final class UnservedEnergy {
 
     private record Key(NodeLoading node, Direction direction) {}
 
+    private record Requirement(Direction direction, long minWatts) {}
+
     /** The energy that an order could have taken in one slot, had {@code node} not been at its limit. */
     private record BlockedSlot(int slotIndex, NodeLoading node, double energyWh) {}
 
@@ -31,12 +33,16 @@ final class UnservedEnergy {
         this.run = run;
         for (FeederRecord feeder : run.feeders) {
             List<NodeLoading> path = run.getLoading().listPath(feeder.id);
-            Map<Direction, List<Optional<NodeLoading>>> bindingNodes = new HashMap<>();
+            SupplyPrices prices = path.get(path.size() - 1).supplyPrices;
+            Map<Requirement, List<Optional<NodeLoading>>> bindingNodes = new HashMap<>();
             for (Shortfall shortfall : feeder.shortfalls) {
                 addShortfall(
                         shortfall,
+                        prices,
                         bindingNodes.computeIfAbsent(
-                                shortfall.direction(), direction -> findBindingNodes(path, direction)));
+                                new Requirement(shortfall.direction(), shortfall.minWatts()),
+                                requirement ->
+                                        findBindingNodes(path, requirement.direction(), requirement.minWatts())));
             }
         }
     }
@@ -51,18 +57,19 @@ final class UnservedEnergy {
                 getUnservedWh(node, direction), Math.round(recoverableWh.getOrDefault(new Key(node, direction), 0.0)));
     }
 
-    /** Returns, for each slot, the first node of {@code path} that was at its limit. */
-    private List<Optional<NodeLoading>> findBindingNodes(List<NodeLoading> path, Direction direction) {
+    /** Returns, for each slot, the first node of {@code path} that was at its limit, or had less than {@code minWatts} left. */
+    private List<Optional<NodeLoading>> findBindingNodes(List<NodeLoading> path, Direction direction, long minWatts) {
         return IntStream.range(0, run.getSlotCount())
                 .mapToObj(slotIndex -> path.stream()
                         .filter(node -> node.isAtLimit(
-                                direction.getSign() * node.getFlowWatts(slotIndex),
-                                node.computeLimit(slotIndex, direction)))
+                                        node.computeCountedWatts(slotIndex, direction),
+                                        node.computeLimit(slotIndex, direction))
+                                || node.computeUnsoldWatts(slotIndex, direction) < minWatts)
                         .findFirst())
                 .toList();
     }
 
-    private void addShortfall(Shortfall shortfall, List<Optional<NodeLoading>> bindingNodeBySlot) {
+    private void addShortfall(Shortfall shortfall, SupplyPrices prices, List<Optional<NodeLoading>> bindingNodeBySlot) {
         SlotGrid grid = run.getGrid();
         List<BlockedSlot> blockedSlots = new ArrayList<>();
         double blockedWh = 0;
@@ -71,6 +78,9 @@ final class UnservedEnergy {
         for (int slotIndex = Math.max(0, grid.getSlotIndex(shortfall.startMillis()));
                 slotIndex < endIndex;
                 slotIndex++) {
+            if (!prices.isAcceptable(slotIndex, shortfall.direction(), shortfall.limitPrice())) {
+                continue;
+            }
             long overlapMillis = Math.min(shortfall.endMillis(), grid.getSlotStartMillis(slotIndex + 1))
                     - Math.max(shortfall.startMillis(), grid.getSlotStartMillis(slotIndex));
             double energyWh = shortfall.watts() * (overlapMillis / HOUR_MILLIS);

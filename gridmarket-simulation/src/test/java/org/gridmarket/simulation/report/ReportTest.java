@@ -122,6 +122,85 @@ class ReportTest {
     }
 
     @Test
+    void attributesUnservedEnergyToAForecastGapAndNamesIt() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 15, "20:00"));
+        Files.writeString(
+                directory.resolve("base_load.csv"),
+                "node_id,start,load_kw\n" + FEEDER_ID + "," + formatTime("18:00") + ",7\n");
+
+        RunStatistics run = runScenario();
+
+        assertThat(renderAssets(run).get(0)).isEqualTo("1,f,feeder,import,12,12,0,18:00:00Z,2,0,0,5,none,5,5");
+        assertThat(renderReport(run)).contains("Nodes with a gap in their base load: 1");
+    }
+
+    @Test
+    void attributesHeadroomBelowTheMinimumPowerToItsNode() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 10, "20:00"));
+        replaceText("network.csv", "12,12", "3,12");
+
+        assertThat(runScenario().getRankedAssets().get(0).unservedWh()).isEqualTo(10_000);
+    }
+
+    @Test
+    void attributesAShortWindowToTheNodeThatWasFullDuringIt() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 2, "18:12"),
+                formatOrder("17:01", "place", "ev1", 2, "18:12"));
+
+        assertThat(runScenario().getRankedAssets().get(0).unservedWh()).isBetween(1990L, 2010L);
+    }
+
+    @Test
+    void attributesNothingToAFullNodeIfThePriceWasTooHighAnyway() throws IOException {
+        assertThat(renderReport(
+                        formatOrder("17:00", "place", "ev0", 20, "20:00"),
+                        formatOrder("17:01", "place", "ev1", 10, "20:00") + "1"))
+                .contains("no limit left energy unserved");
+    }
+
+    @Test
+    void limitsUnmanagedOrdersToTheRatingOfTheirDevice() throws IOException {
+        String order = formatOrder("17:00", "place", "ev0", 5, "20:00");
+
+        assertThat(renderReport(order, order.replace("order", "second"))).contains("nodes overloaded (0 if unmanaged)");
+    }
+
+    @Test
+    void countsAnOutageAsTimeAtTheLimit() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 10, "20:00"));
+        Files.delete(directory.resolve("base_load.csv"));
+        writeImportLimit("18:00", "20:00", 0);
+
+        assertThat(runScenario().getRankedAssets().get(0).usage().atLimitMillis())
+                .isEqualTo(2 * 3_600_000);
+    }
+
+    @Test
+    void showsTheHighestLoadingWhenAnotherSlotHasTheLargestExcess() throws IOException {
+        writeScenario(directory);
+        replaceText("base_load.csv", "19:30:00Z,2", "19:30:00Z,15");
+        writeImportLimit("18:00", "18:30", 1);
+
+        assertThat(renderReport(runScenario())).contains("1 (200%)").doesNotContain("(125%)");
+    }
+
+    private void writeImportLimit(String start, String end, int limitKw) throws IOException {
+        Files.writeString(
+                directory.resolve("events.csv"),
+                "time,action,node_id,start,end,import_limit_kw,export_limit_kw\n"
+                        + String.join(
+                                ",",
+                                formatTime("16:00"),
+                                "set_limit",
+                                FEEDER_ID,
+                                formatTime(start),
+                                formatTime(end),
+                                limitKw + ",12"));
+    }
+
+    @Test
     void attributesNothingToALimitIfThePriceWasTooHigh() throws IOException {
         assertThat(renderReport(
                         formatOrder("17:00", "place", "ev0", 5, "18:30"),
