@@ -149,6 +149,21 @@ class DashboardTest {
     }
 
     @Test
+    void overviewShowsTheExportLimitOfAnExportingRoot() {
+        client.getOperations()
+                .apply(new Operation.SetBaseLoad("south-1", List.of(new BaseLoad(SCENARIO.getStartMillis(), -50_000))))
+                .join();
+        try {
+            openAsOperator();
+            browser.waitForText("#market", "gsp Supply point");
+            browser.clickElement("a[href='#']");
+            browser.waitForText("#market", "Supply points", "Export 50 kW");
+        } finally {
+            resetBaseLoad();
+        }
+    }
+
+    @Test
     void exportingMarketOpensOnItsExportChart() {
         setBaseLoad(-50_000);
         try {

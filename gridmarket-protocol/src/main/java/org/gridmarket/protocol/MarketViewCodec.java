@@ -45,6 +45,7 @@ public final class MarketViewCodec {
                 .setImportLimitWatts(market.importLimitWatts())
                 .setExportLimitWatts(market.exportLimitWatts())
                 .setPrice(market.price())
+                .setCurrentSlotOpen(market.currentSlotOpen())
                 .setPeakLoadingPermille(market.peakLoadingPermille())
                 .setBoundaryAgeMillis(market.boundaryAgeMillis())
                 .setCutOff(market.cutOff())
@@ -95,7 +96,8 @@ public final class MarketViewCodec {
                 market.getCutOff(),
                 LimitViewCodec.decode(market.getChangeStatus()),
                 market.getForecastRemainingMillis(),
-                market.getAssumedSlotCount());
+                market.getAssumedSlotCount(),
+                market.getCurrentSlotOpen());
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {

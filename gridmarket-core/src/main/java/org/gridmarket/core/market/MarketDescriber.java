@@ -82,7 +82,8 @@ final class MarketDescriber {
                 getBoundaryAgeMillis() > link.getMaxAgeMillis(),
                 describeChangeStatus(),
                 computeForecastRemainingMillis(),
-                countAssumedSlots());
+                countAssumedSlots(),
+                price != null);
     }
 
     private long computeForecastRemainingMillis() {
@@ -115,6 +116,10 @@ final class MarketDescriber {
     private ChangeStatus.@Nullable Overload findOverload(boolean hasExcessCommitments) {
         ChangeStatus.Overload largest = null;
         for (int row = 0; row < horizon.getRowCount(); row++) {
+            if (row == Horizon.ROWS_PER_SLOT && largest != null) {
+                // A larger overload later must not hide the present one.
+                break;
+            }
             if (hasExcessCommitments || capacity.getWatts(row) < 0) {
                 long positionWatts = Math.min(allocator.getPosition(row), hasExcessCommitments ? Long.MAX_VALUE : 0);
                 long watts = capacity.getBaseWatts(row) + positionWatts - capacity.getLimitWatts(row);

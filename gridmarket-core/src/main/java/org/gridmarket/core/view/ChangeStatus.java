@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param excessWatts the most by which committed flow or children's allowances still exceed the new capacity in a slot
  * @param unreachableChildIds the children whose summaries are overdue
- * @param overload the largest flow beyond a limit in the horizon. It outlasts the change if base load alone causes it
+ * @param overload the flow beyond a limit in the current slot, or else the largest in the horizon. It outlasts the change if base load alone causes it
  */
 public record ChangeStatus(
         long requestedVersion,

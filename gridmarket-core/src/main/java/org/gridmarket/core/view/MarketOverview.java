@@ -31,4 +31,5 @@ public record MarketOverview(
         boolean cutOff,
         ChangeStatus changeStatus,
         long forecastRemainingMillis,
-        int assumedSlotCount) {}
+        int assumedSlotCount,
+        boolean currentSlotOpen) {}

@@ -143,7 +143,7 @@ final class MarketSearch {
             case ID -> market -> 0;
             case LOADING -> MarketOverview::peakLoadingPermille;
             case QUEUE -> MarketOverview::queuedOrderCount;
-            case PRICE -> MarketOverview::price;
+            case PRICE -> market -> market.currentSlotOpen() ? market.price() : Long.MIN_VALUE;
         };
         return Comparator.comparingLong(figure)
                 .thenComparingLong(market -> queuedWh.getOrDefault(market.node().id(), 0L))

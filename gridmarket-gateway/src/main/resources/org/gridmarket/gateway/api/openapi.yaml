@@ -755,6 +755,7 @@ components:
         parentId: {type: string}
         kind: {$ref: "#/components/schemas/NodeKind"}
         quoting: {type: boolean}
+        currentSlotOpen: {type: boolean, description: "If false, pricePerMwh is 0 and means nothing."}
         cutOff: {type: boolean}
         boundaryAgeMillis: {type: integer, format: int64}
         deviceCount: {type: integer, format: int64}
@@ -859,7 +860,7 @@ components:
         overload: {$ref: "#/components/schemas/Overload"}
     Overload:
       type: object
-      description: The largest flow beyond a limit in the horizon.
+      description: The flow beyond a limit in the current slot, or else the largest in the horizon.
       required: [direction, slotStart, excessKw]
       properties:
         direction: {type: string, enum: [import, export]}

@@ -104,7 +104,7 @@ export async function loadMembers(route) {
     formatNumber(child.liveOrderCount),
     formatPower(child.flowKw),
     formatPower(child.importLimitKw),
-    formatMoney(child.quoting ? child.pricePerMwh : undefined),
+    formatMoney(child.currentSlotOpen ? child.pricePerMwh : undefined),
   ]);
   const table = createTable(["Market", "Queued", "Live orders", "Flow", "Import limit", "Price per MWh"], rows);
   return [createPanel("Longest queues", `${rows.length} of ${formatNumber(childCount)} child markets`, table)];

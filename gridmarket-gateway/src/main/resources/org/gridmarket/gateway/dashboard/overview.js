@@ -108,8 +108,10 @@ function createSupplyPointTile(root) {
     createElement(
       "dl",
       { class: "figures" },
-      createFigure("Import", formatPower(root.flowKw), `limit ${formatPower(root.importLimitKw)}`),
-      createFigure("Price", formatMoney(root.quoting ? root.pricePerMwh : undefined), "per MWh"),
+      root.flowKw < 0
+        ? createFigure("Export", formatPower(-root.flowKw), `limit ${formatPower(root.exportLimitKw)}`)
+        : createFigure("Import", formatPower(root.flowKw), `limit ${formatPower(root.importLimitKw)}`),
+      createFigure("Price", formatMoney(root.currentSlotOpen ? root.pricePerMwh : undefined), "per MWh"),
       createFigure("Queued", formatNumber(root.queuedOrderCount), `of ${formatNumber(root.liveOrderCount)}`),
     ),
   );

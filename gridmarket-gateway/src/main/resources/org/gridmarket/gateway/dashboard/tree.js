@@ -13,7 +13,7 @@ const PAGE_SIZE = 50;
 /** @type {Map<string, (market: Market) => string>} */
 const FORMATTERS_BY_SORT_KEY = new Map([
   ["queue", (market) => formatNumber(market.queuedOrderCount)],
-  ["price", (market) => (market.quoting ? `£${formatNumber(market.pricePerMwh)}` : "–")],
+  ["price", (market) => (market.currentSlotOpen ? `£${formatNumber(market.pricePerMwh)}` : "–")],
 ]);
 
 export function initializeSearch() {

@@ -24,6 +24,7 @@ interface Market extends MarketIdentity {
   flowKw: number;
   importLimitKw: number;
   exportLimitKw: number;
+  currentSlotOpen: boolean;
   pricePerMwh: number;
   peakLoadingPercent: number;
   assumedSlotCount: number;
