@@ -40,6 +40,9 @@ final class GatewayStream implements CommandPath {
     /** Longer than an election. */
     private static final int MAX_SHARD_SILENCE_MILLIS = 1300;
 
+    /** Beyond this, the client leaves even a gateway that reports no unreachable shard. */
+    private static final int MAX_UNEXPLAINED_SILENCE_MILLIS = 4 * MAX_SHARD_SILENCE_MILLIS;
+
     private static final int MAX_CONSECUTIVE_FAILURES = 3;
     private static final long STABLE_CALL_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -52,11 +55,9 @@ final class GatewayStream implements CommandPath {
     private final Deque<String> untriedAddresses = new ArrayDeque<>();
     private final CommandBatchWriter writer = new CommandBatchWriter();
     private final SendPacer pacer;
+    private final PartitionDetector partitionDetector;
     private @Nullable Call call;
-
-    /** Replaces {@link #call} once it reports no silent shard. Until then the other shards' commands keep flowing. */
-    private @Nullable Call candidate;
-
+    private @Nullable String failedAddress;
     private @Nullable EventSubscription subscription;
     private long silenceDeadlineNanos;
     private long nextExpiryNanos = System.nanoTime();
@@ -74,6 +75,7 @@ final class GatewayStream implements CommandPath {
         this.token = token;
         this.overloadRefusals = overloadRefusals;
         this.pacer = new SendPacer(connections.getOptions().maxBatchDelay, System.nanoTime());
+        this.partitionDetector = new PartitionDetector(routing, token);
     }
 
     @Override
@@ -155,9 +157,7 @@ final class GatewayStream implements CommandPath {
             connections.abandonConnection(call.address);
             abandonGateway();
         }
-        if (candidate != null && nowNanos - candidate.startNanos > MAX_CONNECT_NANOS) {
-            cancelCandidate();
-        }
+        partitionDetector.probeLeaders(nowNanos);
         if (call == null) {
             connect();
         }
@@ -175,6 +175,7 @@ final class GatewayStream implements CommandPath {
         if (untriedAddresses.isEmpty()) {
             List<String> addresses = new ArrayList<>(routing.getTable().listGatewayAddresses());
             Collections.shuffle(addresses);
+            addresses.sort(Comparator.comparing(address -> address.equals(failedAddress)));
             untriedAddresses.addAll(addresses);
         }
         return new Call(untriedAddresses.remove());
@@ -190,18 +191,11 @@ final class GatewayStream implements CommandPath {
 
     private void abandonGateway() {
         failureCount++;
+        failedAddress = Objects.requireNonNull(call).address;
         disconnect();
     }
 
-    private void cancelCandidate() {
-        if (candidate != null) {
-            candidate.grpcCall.cancel("the client does not need the gateway", null);
-            candidate = null;
-        }
-    }
-
     private void disconnect() {
-        cancelCandidate();
         if (call != null) {
             call.grpcCall.cancel("the client left the gateway", null);
             call = null;
@@ -241,11 +235,6 @@ final class GatewayStream implements CommandPath {
         List<Answer> answers = new ArrayList<>();
         EventSubscription receiver;
         synchronized (this) {
-            if (source == candidate && !delivering && response.getShardSilenceMillis() <= MAX_SHARD_SILENCE_MILLIS) {
-                candidate = null;
-                disconnect();
-                useCall(source);
-            }
             if (source != call) {
                 return;
             }
@@ -316,24 +305,22 @@ final class GatewayStream implements CommandPath {
         pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
         int silenceMillis = response.getShardSilenceMillis();
         queue.setSilentShard(silenceMillis > MAX_SHARD_SILENCE_MILLIS);
-        if (silenceMillis <= MAX_SHARD_SILENCE_MILLIS) {
-            cancelCandidate();
+        if (partitionDetector.recordUnreachableShards(response.getUnreachableShardIdsList(), nowNanos)
+                || silenceMillis > MAX_UNEXPLAINED_SILENCE_MILLIS) {
+            // Another gateway may be cut off too, and cannot tell until it has commands.
+            failureCount = MAX_CONSECUTIVE_FAILURES;
+        } else if (silenceMillis <= MAX_SHARD_SILENCE_MILLIS) {
             source.hasResponded = true;
-            if (nowNanos - source.startNanos > STABLE_CALL_NANOS) {
+            if (nowNanos - source.startNanos > STABLE_CALL_NANOS && !hasFailed()) {
                 failureCount = 0;
             }
-        } else if (source == call && candidate == null && silenceMillis > MAX_SHARD_SILENCE_MILLIS << failureCount) {
-            failureCount++;
-            candidate = hasFailed() ? null : callNextGateway();
         }
         flush();
     }
 
     /** A failure that no other gateway would avoid ends the stream, and the direct path then reports it to the callers. */
     private synchronized void handleClose(Call source, Status status) {
-        if (source == candidate) {
-            candidate = null;
-        } else if (source == call) {
+        if (source == call) {
             abandonGateway();
             if (!ClientException.isUnavailable(status) && status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
                 failureCount = MAX_CONSECUTIVE_FAILURES;

@@ -44,7 +44,7 @@ final class Routing {
         return table;
     }
 
-    Target getLeader(int shardId) {
+    ShardLeader getLeader(int shardId) {
         return leadersByShardId.computeIfAbsent(shardId, id -> new ShardLeader(this, id));
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -83,6 +84,10 @@ final class Session {
 
     long getShardSilenceNanos() {
         return router.getDirectPath().getMaxSilenceNanos();
+    }
+
+    List<Integer> listUnreachableShardIds() {
+        return router.getDirectPath().listUnreachableShardIds();
     }
 
     boolean usesGateway() {

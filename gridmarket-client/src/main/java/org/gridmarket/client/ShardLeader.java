@@ -27,13 +27,17 @@ final class ShardLeader implements Target {
     /** While a leader is sought, the replicas themselves may have changed. */
     private static final Duration MAX_TABLE_AGE = Duration.ofSeconds(1);
 
+    /** A deposed leader stops its claims within this time. A later claim of an older term is from a restored cluster. */
+    private static final long OLDER_TERM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private record Probe(String token, RoutingTable.Node node) {}
 
     private final Routing routing;
     private final int shardId;
     private final Set<Probe> recentProbes = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String leaderAddress;
-    private volatile long fastSearchEndNanos = System.nanoTime();
+    private volatile long failureNanos = System.nanoTime() - FAST_SEARCH_NANOS;
+    private long claimNanos = System.nanoTime() - PROBE_TIMEOUT_NANOS;
     private long leaderTerm;
 
     ShardLeader(Routing routing, int shardId) {
@@ -54,7 +58,7 @@ final class ShardLeader implements Target {
     public synchronized void reportFailure(String address) {
         if (address.equals(leaderAddress)) {
             leaderAddress = null;
-            fastSearchEndNanos = System.nanoTime() + FAST_SEARCH_NANOS;
+            failureNanos = System.nanoTime();
         }
     }
 
@@ -69,6 +73,11 @@ final class ShardLeader implements Target {
                 sendProbe(new Probe(token, node), onRejection);
             }
         }
+    }
+
+    /** Returns whether the present leader has answered a search after {@code nanos}. */
+    synchronized boolean hasClaimAfter(long nanos) {
+        return leaderAddress != null && claimNanos - nanos > 0;
     }
 
     @Override
@@ -104,13 +113,14 @@ final class ShardLeader implements Target {
 
     private void expireProbe(Probe probe) {
         long intervalNanos =
-                System.nanoTime() - fastSearchEndNanos < 0 ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+                System.nanoTime() - failureNanos < FAST_SEARCH_NANOS ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
         routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
     }
 
     private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {
-        if (response.getLeaderNodeId().equals(node.id())
-                && (leaderAddress == null || response.getTerm() >= leaderTerm)) {
+        boolean acceptsOlderTerm = leaderAddress == null && System.nanoTime() - failureNanos > OLDER_TERM_DELAY_NANOS;
+        if (response.getLeaderNodeId().equals(node.id()) && (response.getTerm() >= leaderTerm || acceptsOlderTerm)) {
+            claimNanos = System.nanoTime();
             leaderAddress = node.grpcAddress();
             leaderTerm = response.getTerm();
         }

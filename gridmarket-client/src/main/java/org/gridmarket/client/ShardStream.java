@@ -31,10 +31,13 @@ final class ShardStream {
     /** After this much silence the stream is reopened even at the same leader, in case only its connection is dead. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A silent leader that has answered a search within this time is busy, not unreachable. */
+    private static final long MAX_CLAIM_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final StreamGroup group;
     private final Connections connections;
     private final int shardId;
-    private final Target leader;
+    private final ShardLeader leader;
     private final CommandQueue queue = new CommandQueue();
     private final HeldCommands held = new HeldCommands();
     private final SharedFeeds feeds;
@@ -133,6 +136,14 @@ final class ShardStream {
     /** Returns how long commands or shared feeds have waited to hear from the shard's leader. */
     synchronized long getSilenceNanos(long nowNanos) {
         return nowNanos - unansweredSinceNanos;
+    }
+
+    /** Returns whether the shard is silent, and no leader answers the search either. */
+    synchronized boolean isLeaderUnreachable(long nowNanos) {
+        long silenceNanos = getSilenceNanos(nowNanos);
+        boolean isSearching = call == null || (isResponseExpected() && nowNanos - silentSinceNanos > Target.SILENCE_NANOS);
+        return isSearching && silenceNanos > Target.SILENCE_NANOS
+                && !leader.hasClaimAfter(nowNanos - Math.min(silenceNanos, MAX_CLAIM_AGE_NANOS));
     }
 
     synchronized void updateFeeds() {

@@ -27,6 +27,7 @@ final class StreamGroup implements CommandPath {
     private final Map<String, List<Unrouted>> unroutedByFeederId = new ConcurrentHashMap<>();
     private final Map<EventSubscription, DeviceScope> sharedFeeds = new ConcurrentHashMap<>();
     private volatile long maxSilenceNanos;
+    private volatile List<Integer> unreachableShardIds = List.of();
     private volatile @Nullable Subscription subscription;
     private long subscribedTableVersion;
 
@@ -57,6 +58,10 @@ final class StreamGroup implements CommandPath {
 
     long getMaxSilenceNanos() {
         return maxSilenceNanos;
+    }
+
+    List<Integer> listUnreachableShardIds() {
+        return unreachableShardIds;
     }
 
     /** Starts to carry the events of {@code scope}, beside any number of other such feeds. */
@@ -188,6 +193,10 @@ final class StreamGroup implements CommandPath {
             silenceNanos = Math.max(silenceNanos, stream.getSilenceNanos(nowNanos));
         }
         maxSilenceNanos = silenceNanos;
+        unreachableShardIds = streamsByShardId.entrySet().stream()
+                .filter(entry -> entry.getValue().isLeaderUnreachable(nowNanos))
+                .map(Map.Entry::getKey)
+                .toList();
         if (!sharedFeeds.isEmpty()) {
             routing.refreshIfOlderThan(MAX_TABLE_AGE, token);
         }

@@ -8,6 +8,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,6 +41,9 @@ import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.GatewayRequest;
+import org.gridmarket.protocol.v1.GatewayResponse;
+import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.GetRoutingTableRequest;
@@ -92,6 +96,10 @@ final class ScriptedCluster implements AutoCloseable {
     /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
     volatile boolean admitsOnlyCancels;
 
+    /** What each gateway sends at {@link #sendGatewayHeartbeats}. The gateways answer no command. */
+    volatile GatewayResponse gatewayHeartbeat = GatewayResponse.getDefaultInstance();
+
+    private final Set<StreamObserver<GatewayResponse>> gatewayObservers = ConcurrentHashMap.newKeySet();
     private final List<Server> servers = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
     private final List<byte[]> history = new ArrayList<>();
@@ -115,6 +123,7 @@ final class ScriptedCluster implements AutoCloseable {
             servers.add(NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(new Trading(index))
                     .addService(new RoutingTableService())
+                    .addService(new Gateway())
                     .intercept(new TokenCheck())
                     .build()
                     .start());
@@ -128,6 +137,16 @@ final class ScriptedCluster implements AutoCloseable {
 
     synchronized int getEventCount() {
         return history.size();
+    }
+
+    /** An {@code index} of no node leaves the shard without a leader. */
+    synchronized void setLeader(int index, long newTerm) {
+        leaderIndex = index;
+        term = newTerm;
+    }
+
+    synchronized void sendGatewayHeartbeats() {
+        gatewayObservers.forEach(observer -> observer.onNext(gatewayHeartbeat));
     }
 
     synchronized void killLeader() {
@@ -232,6 +251,25 @@ final class ScriptedCluster implements AutoCloseable {
                         .addMarkets(table.getMarkets(0).toBuilder().setMarketId(UNCACHED_FEEDER_ID));
             }
             sendResponse(observer, table.build());
+        }
+    }
+
+    private final class Gateway extends GatewayServiceGrpc.GatewayServiceImplBase {
+        @Override
+        public StreamObserver<GatewayRequest> trade(StreamObserver<GatewayResponse> observer) {
+            ((ServerCallStreamObserver<GatewayResponse>) observer)
+                    .setOnCancelHandler(() -> gatewayObservers.remove(observer));
+            gatewayObservers.add(observer);
+            return new StreamObserver<>() {
+                @Override
+                public void onNext(GatewayRequest request) {}
+
+                @Override
+                public void onError(Throwable failure) {}
+
+                @Override
+                public void onCompleted() {}
+            };
         }
     }
 

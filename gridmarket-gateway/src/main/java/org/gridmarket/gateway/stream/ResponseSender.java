@@ -202,6 +202,7 @@ final class ResponseSender {
         GatewayResponse response = buffer.finish(builder -> {
             builder.setBatchIntervalMillis(intervalMillis)
                     .setIdealSendNanos(idealSendNanos)
+                    .addAllUnreachableShardIds(client.listUnreachableShardIds())
                     .setShardSilenceMillis(
                             Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {

@@ -1,0 +1,93 @@
+package org.gridmarket.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.gridmarket.client.ScriptedCluster.Step;
+import org.gridmarket.protocol.v1.GatewayResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GatewayPartitionTest {
+    private static final int HEARTBEAT_MILLIS = 20;
+    private static final int NO_LEADER_INDEX = -2;
+
+    /** Its silence is below every timeout, so only the list of shards can move the client. */
+    private static final GatewayResponse UNREACHABLE_REPORT = GatewayResponse.newBuilder()
+            .setShardSilenceMillis(600)
+            .addUnreachableShardIds(ScriptedCluster.SHARD_ID)
+            .build();
+
+    private ScriptedCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new ScriptedCluster();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void clientLeavesACutOffGatewayOnceTheShardHasALeader() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
+            assertThat(sendCommand(client, 1).join()).isInstanceOf(CommandResult.Decided.class);
+            waitUntil(client::usesGateway);
+            cluster.setLeader(NO_LEADER_INDEX, 1);
+            cluster.gatewayHeartbeat = UNREACHABLE_REPORT;
+
+            CompletableFuture<CommandResult> result = sendCommand(client, 2);
+            for (int count = 0; count < 50; count++) {
+                sendHeartbeat();
+                assertThat(client.usesGateway()).isTrue();
+            }
+            cluster.setLeader(1, 2);
+            waitUntil(result::isDone);
+
+            assertThat(result.join()).isInstanceOf(CommandResult.Decided.class);
+        }
+    }
+
+    @Test
+    void shardIsUnreachableOnlyWhileNoLeaderAnswersTheSearch() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.createOptions())) {
+            cluster.steps.add(Step.IGNORE);
+            var unused = sendCommand(client, 1);
+            waitUntil(() -> client.getShardSilence().toMillis() > 1500
+                    && client.listUnreachableShardIds().isEmpty());
+            assertThat(cluster.getEventCount()).isZero();
+
+            cluster.setLeader(NO_LEADER_INDEX, 1);
+            waitUntil(() -> client.listUnreachableShardIds().equals(List.of(ScriptedCluster.SHARD_ID)));
+
+            cluster.setLeader(1, 2);
+            waitUntil(() -> client.listUnreachableShardIds().isEmpty());
+        }
+    }
+
+    private static CompletableFuture<CommandResult> sendCommand(GridClient client, long sequence) {
+        CompletableFuture<CommandResult> result = new CompletableFuture<>();
+        client.send(
+                CommandRequest.cancel("d1", "order").toCommand(sequence), ScriptedCluster.FEEDER_ID, result::complete);
+        return result;
+    }
+
+    private void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            sendHeartbeat();
+        }
+    }
+
+    private void sendHeartbeat() throws InterruptedException {
+        cluster.sendGatewayHeartbeats();
+        Thread.sleep(HEARTBEAT_MILLIS);
+    }
+}
