@@ -112,7 +112,8 @@ final class CommandRouter {
         if (drainEndNanos == null) {
             drainEndNanos = nowNanos + MAX_DRAIN_NANOS;
         }
-        if (nowNanos - drainEndNanos >= 0 || !current.hasCommands()) {
+        boolean hasFailed = current instanceof GatewayStream stream && stream.hasFailed();
+        if (hasFailed || nowNanos - drainEndNanos >= 0 || !current.hasCommands()) {
             takeCommands(current);
             if (!current.isDelivering()) {
                 // A delivery can have routed a command again.

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  * would open direct streams to the healthy cells at once. So the client asks the shard's replicas itself.
  */
 final class PartitionDetector {
-    /** A gateway that reaches a leader finds it within this time, which is two probe intervals. */
-    private static final long MIN_CLAIM_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    /** A gateway that reaches a leader finds it within this time, which is over two probe intervals. */
+    private static final long MIN_CLAIM_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Routing routing;
     private final String token;

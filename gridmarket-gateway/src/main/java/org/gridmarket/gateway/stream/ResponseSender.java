@@ -40,6 +40,9 @@ final class ResponseSender {
     private static final int BYTES_PER_QUOTED_MARKET = 400;
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(MarketShard.TICK_MILLIS);
 
+    /** While a shard is unreachable, a client waits for the next response to decide whether to leave. */
+    private static final long OUTAGE_HEARTBEAT_NANOS = HEARTBEAT_NANOS / 5;
+
     private final ServerCallStreamObserver<GatewayResponse> call;
     private final Caller caller;
     private final GridClient client;
@@ -156,7 +159,8 @@ final class ResponseSender {
         batches.forEach(Batch::reportAnswers);
         if (!ended && call.isReady()) {
             transportByteCount = 0;
-            if (!buffer.isEmpty() || System.nanoTime() - lastResponseNanos >= HEARTBEAT_NANOS) {
+            long heartbeatNanos = client.listUnreachableShardIds().isEmpty() ? HEARTBEAT_NANOS : OUTAGE_HEARTBEAT_NANOS;
+            if (!buffer.isEmpty() || System.nanoTime() - lastResponseNanos >= heartbeatNanos) {
                 sendResponse();
             }
             if (halfClosed && batches.isEmpty()) {
