@@ -184,6 +184,11 @@ public final class GridClient implements AutoCloseable {
         return Duration.ofNanos(sessions.getSession(token).getShardSilenceNanos());
     }
 
+    /** Returns the shards that are silent on this token's direct streams, and for which the search finds no leader. */
+    public List<Integer> listUnreachableShardIds() {
+        return sessions.getSession(token).listUnreachableShardIds();
+    }
+
     /** Returns how often a node has refused a command for overload, over all tokens and counting each attempt. */
     public long getOverloadRefusalCount() {
         return sessions.getOverloadRefusalCount();

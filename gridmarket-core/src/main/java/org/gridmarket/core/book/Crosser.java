@@ -6,6 +6,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -13,6 +14,9 @@ import org.gridmarket.core.time.Horizon;
  * sell, with a queued sell or the release of a buy. Both have the same power for the rest of the slot, so no flow changes.
  */
 final class Crosser {
+    /** A trade costs as much as reading this many orders. */
+    private static final int TRADE_COST = 4;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -20,6 +24,12 @@ final class Crosser {
     private final Trader trader;
     private final Matcher matcher;
     private final Releaser releaser;
+
+    /** The slot at which the budget interrupted the sweep over the slots, or -1. */
+    private int nextSlot = -1;
+
+    /** Whether the slots before {@link #nextSlot} need another sweep. */
+    private boolean changedDuringSweep;
 
     Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
         this.book = book;
@@ -31,12 +41,39 @@ final class Crosser {
         schedule = book.workspace.schedule;
     }
 
+    /** Starts or continues a sweep over the slots. Each slot reads the whole book, so the shard's budget can interrupt it. */
     void crossQueues() {
-        int slot = book.offers.findCrossingSlot(Horizon.toSlot(horizon.getFirstTradingRow()));
-        for (;
-                slot >= 0 && orders.isAnyWaiting(Direction.IMPORT) && orders.isAnyWaiting(Direction.EXPORT);
-                slot = book.offers.findCrossingSlot(slot + 1)) {
-            crossSlot(slot);
+        WorkBudget budget = book.workspace.crossingBudget;
+        changedDuringSweep &= nextSlot > 0;
+        nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
+        for (; nextSlot >= 0 && !budget.isExhausted(); nextSlot = findSlot(nextSlot + 1)) {
+            budget.consume(orders.getRowCount());
+            crossSlot(nextSlot);
+        }
+        if (nextSlot < 0 && changedDuringSweep) {
+            nextSlot = 0;
+        }
+    }
+
+    private int findSlot(int firstSlot) {
+        return orders.isAnyWaiting(Direction.IMPORT) && orders.isAnyWaiting(Direction.EXPORT)
+                ? book.offers.findCrossingSlot(firstSlot)
+                : -1;
+    }
+
+    boolean hasUnfinishedSweep() {
+        return nextSlot >= 0;
+    }
+
+    /** Notes a change of the orders or the boundary, which an interrupted sweep has not seen in its earlier slots. */
+    void recordChange() {
+        changedDuringSweep = hasUnfinishedSweep();
+    }
+
+    void transfer(Codec codec) {
+        if (codec.getVersion() > 2) {
+            nextSlot = codec.transfer(nextSlot);
+            changedDuringSweep = codec.transfer(changedDuringSweep);
         }
     }
 
@@ -148,6 +185,7 @@ final class Crosser {
     private void execute(int order, int slot, long start, int importWatts) {
         int watts = orders.getDirection(order).getSign() * importWatts;
         long end = horizon.getEndSecond(slot);
+        book.workspace.crossingBudget.consume(TRADE_COST);
         trader.begin(order);
         if (watts > 0) {
             book.workspace.homeBookings.load(book, order);

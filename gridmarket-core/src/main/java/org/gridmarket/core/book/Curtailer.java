@@ -44,9 +44,9 @@ final class Curtailer {
         return due || blocked;
     }
 
-    /** Curtails what is due, and returns whether the parent needs a new summary at once. */
+    /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (!isActive()) {
+        if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
         due = false;
@@ -165,12 +165,14 @@ final class Curtailer {
     /** @param curtailFill curtails the fill at an index of the schedule, and returns the power that it took */
     private void curtailOrder(int order, IntToLongFunction curtailFill) {
         trader.begin(order);
+        int fillCount = schedule.size();
         boolean curtailed = false;
-        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+        for (int fill = fillCount - 1; fill >= 0; fill--) {
             curtailed |= curtailFill.applyAsLong(fill) > 0;
         }
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {
+            book.workspace.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);
             book.markWindowImproved(order, ScanPriority.PROMPT);
         }

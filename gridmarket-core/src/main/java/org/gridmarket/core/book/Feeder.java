@@ -113,6 +113,7 @@ public final class Feeder implements Allocator {
      */
     public long decide(int device, Command command) {
         commandHandler.decide(device, command);
+        crosser.recordChange();
         curveTimer.request(ScanPriority.ROUTINE);
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
@@ -144,6 +145,7 @@ public final class Feeder implements Allocator {
     /** Notes that every price of {@code slot} has moved by {@code change}. */
     public void shiftPrice(int slot, int change) {
         book.offers.shiftPrice(slot, change);
+        crosser.recordChange();
         if (book.orders.getQueuedCount() > 0) {
             book.changedRows.set(Horizon.toRow(slot, Direction.IMPORT), Horizon.toRow(slot + 1, Direction.IMPORT));
             curveTimer.request(ScanPriority.ROUTINE);
@@ -155,6 +157,7 @@ public final class Feeder implements Allocator {
             queueTimer.request(book.boundary.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
         curtailer.checkRow(row);
+        crosser.recordChange();
 
         book.markRowChanged(row);
         reliefQuoter.updateCongestion(row);
@@ -196,6 +199,7 @@ public final class Feeder implements Allocator {
     }
 
     private void requestCurvesNow() {
+        crosser.recordChange();
         nextCurveMillis = 0;
         curveTimer.request(ScanPriority.IMMEDIATE);
     }
@@ -286,6 +290,7 @@ public final class Feeder implements Allocator {
                 || book.depthWait.isWaiting()
                 || book.releaseWait.isWaiting()
                 || releaser.isRetryDue()
+                || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : Math.min(closer.getNextExpiryMillis(), book.fillCloser.getNextEndMillis());
     }
@@ -324,6 +329,7 @@ public final class Feeder implements Allocator {
         releaser.transfer(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);
+        crosser.transfer(codec);
         enrolment.transfer(codec);
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);

@@ -13,6 +13,12 @@ public final class Workspace {
     private static final int QUEUE_UNITS_PER_MARKET_AND_SECOND = 320;
     private static final int RELIEF_UNITS_PER_MARKET_AND_SECOND = 100;
 
+    /** A unit is an order that a crossing reads. */
+    private static final int CROSSING_UNITS_PER_MILLISECOND = 300;
+
+    /** A unit is a curtailed order or one of its fills. */
+    private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 500;
+
     final BookOutput output;
     final EventBuffer event;
 
@@ -36,6 +42,8 @@ public final class Workspace {
     final ScanBudget curveBudget = new ScanBudget(CURVE_UNITS_PER_MARKET_AND_SECOND);
     final ScanBudget queueBudget = new ScanBudget(QUEUE_UNITS_PER_MARKET_AND_SECOND);
     final ScanBudget reliefBudget = new ScanBudget(RELIEF_UNITS_PER_MARKET_AND_SECOND);
+    final WorkBudget crossingBudget = new WorkBudget(CROSSING_UNITS_PER_MILLISECOND);
+    final WorkBudget curtailmentBudget = new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
@@ -50,6 +58,8 @@ public final class Workspace {
         curveBudget.renew(marketCount, elapsedMillis);
         queueBudget.renew(marketCount, elapsedMillis);
         reliefBudget.renew(marketCount, elapsedMillis);
+        crossingBudget.renew(elapsedMillis);
+        curtailmentBudget.renew(elapsedMillis);
     }
 
     public void transfer(Codec codec) {
@@ -58,5 +68,7 @@ public final class Workspace {
         if (codec.getVersion() > 1) {
             reliefBudget.transfer(codec);
         }
+        crossingBudget.transfer(codec);
+        curtailmentBudget.transfer(codec);
     }
 }

@@ -1,0 +1,134 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
+
+/** Commands and quotes wait for a whole tick, so its number of events must not grow with the shard. */
+class MassEventTest {
+    private static final int ORDER_COUNT = 60_000;
+    private static final int MAX_EVENTS_PER_TICK = 32_000;
+    private static final int ORDER_WATTS = 1000;
+    private static final int SLOT_COUNT = 8;
+    private static final long DEMAND_WATTS = (long) ORDER_COUNT * ORDER_WATTS;
+    private static final TestOrder ORDER =
+            buy(SLOT_COUNT * ORDER_WATTS / 2).withPower(ORDER_WATTS).withSlots(1, SLOT_COUNT);
+
+    @Test
+    void deratingOfManyFeedersRunsInSteps() {
+        TestGrid grid = createGrid(100, ORDER);
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(DEMAND_WATTS);
+
+        assertDeratingRunsInSteps(grid);
+    }
+
+    @Test
+    @ExpectedFailure("The curtailment of one feeder cannot be interrupted")
+    void deratingOfOneLargeFeederRunsInSteps() {
+        assertDeratingRunsInSteps(createGrid(1, ORDER));
+    }
+
+    @Test
+    @ExpectedFailure("All orders that end with a slot expire in the input that closes it")
+    void expiriesRunInSteps() {
+        TestGrid grid = createGrid(100, ORDER.withSlots(0, 0).withLimitPrice(TestGrid.ENERGY_PRICE / 2));
+        grid.advanceClocks(toSlotMillis(1) - grid.getMarketMillis(), 0);
+
+        assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+    }
+
+    @Test
+    void largeBookWithoutHeadroomCrossesInSteps() {
+        int orderCount = 10_000;
+        TestGrid grid = createCrossingBook(orderCount);
+
+        int[] counts = IntStream.range(0, 20).map(tick -> countEventsOfTick(grid)).toArray();
+
+        assertThat(IntStream.of(counts).sum()).isEqualTo(SLOT_COUNT * orderCount);
+        assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(MAX_EVENTS_PER_TICK);
+    }
+
+    @Test
+    void interruptedSweepSurvivesARestartAndReturnsToEarlierSlots() {
+        TestGrid grid = createCrossingBook(10_000);
+        assertThat(countEventsOfTick(grid)).isPositive();
+        grid.getShards().get(0).restart();
+        for (Side side : Side.values()) {
+            grid.enrolDevice(TestGrid.createDevice(side.name(), "feeder"));
+            grid.place(side.name(), TestOrder.of(side, 500).withSlots(1, 1));
+        }
+
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent(Side.BUY.name()).filledWh()).isEqualTo(500);
+    }
+
+    private static void assertDeratingRunsInSteps(TestGrid grid) {
+        grid.setLimits("gsp", DEMAND_WATTS / 10, DEMAND_WATTS);
+        for (int tick = 0; tick < 40; tick++) {
+            assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+            assertThat(grid.getChangeStatus("gsp").isPending() || grid.getFlowWatts("gsp", 1) <= DEMAND_WATTS / 10)
+                    .isTrue();
+        }
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("gsp", 1)).isBetween(DEMAND_WATTS / 11, DEMAND_WATTS / 10);
+    }
+
+    private static TestGrid createGrid(int feederCount, TestOrder order) {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, 2 * DEMAND_WATTS);
+        int deviceCount = ORDER_COUNT / feederCount;
+        for (int feeder = 0; feeder < feederCount; feeder++) {
+            builder.addNode("feeder-" + feeder, "gsp", 2 * DEMAND_WATTS / feederCount)
+                    .addDevices("feeder-" + feeder, listDeviceIds(feeder * deviceCount, deviceCount));
+        }
+        TestGrid grid = builder.build();
+        grid.setChecksEnabled(false);
+        IntStream.range(0, ORDER_COUNT).forEach(device -> placeFirstOrder(grid, device, order));
+        // Repays the debts of the scan budgets.
+        grid.advanceTo(toSlotMillis(0) + TestGrid.MINUTE_MILLIS);
+        grid.advanceTo(toSlotMillis(0) + 2 * TestGrid.MINUTE_MILLIS);
+        return grid;
+    }
+
+    private static TestGrid createCrossingBook(int orderCount) {
+        TestGrid grid = GridBuilder.describeFeeder(0)
+                .addDevices("feeder", listDeviceIds(0, orderCount))
+                .build();
+        grid.setChecksEnabled(false);
+        for (int device = 0; device < orderCount; device++) {
+            Side side = device % 2 == 0 ? Side.BUY : Side.SELL;
+            placeFirstOrder(
+                    grid,
+                    device,
+                    TestOrder.of(side, ORDER.energyWh()).withPower(ORDER_WATTS).withSlots(1, SLOT_COUNT));
+        }
+        return grid;
+    }
+
+    private static String[] listDeviceIds(int firstDevice, int count) {
+        return IntStream.range(firstDevice, firstDevice + count)
+                .mapToObj(Integer::toString)
+                .toArray(String[]::new);
+    }
+
+    private static void placeFirstOrder(TestGrid grid, int device, TestOrder order) {
+        grid.execute(new Command(
+                Integer.toString(device), 1, Action.PLACE, TestGrid.ORDER_ID, order.toTerms(), Command.NO_QUOTE));
+    }
+
+    private static int countEventsOfTick(TestGrid grid) {
+        int oldCount = grid.getEvents().size();
+        grid.runTicks(1);
+        return grid.getEvents().size() - oldCount;
+    }
+}
