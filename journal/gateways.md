@@ -70,8 +70,6 @@ We guessed that the transport was the whole gap. Once it shrank, the first versi
 
 ## Open
 
-- With a stopped or partitioned leader, commands waited up to 6.5 s through a gateway, against 2.1 s directly. The doubling of the
-  shard-silence limit (1.3, 2.6, 5.2 s) before a client goes direct is the first suspect.
 - On twelve machines the herd's p99 was 71 to 106 s in three builds, against 72 s for 1a2d0ab. Two clients gained nothing.
 - A leader's fair queue sees a gateway as one client. A herding client usually goes direct by its rate, but until then it shares its
   gateway's queue with others.

@@ -141,8 +141,10 @@ final class ShardStream {
     /** Returns whether the shard is silent, and no leader answers the search either. */
     synchronized boolean isLeaderUnreachable(long nowNanos) {
         long silenceNanos = getSilenceNanos(nowNanos);
-        boolean isSearching = call == null || (isResponseExpected() && nowNanos - silentSinceNanos > Target.SILENCE_NANOS);
-        return isSearching && silenceNanos > Target.SILENCE_NANOS
+        boolean isSearching =
+                call == null || (isResponseExpected() && nowNanos - silentSinceNanos > Target.SILENCE_NANOS);
+        return isSearching
+                && silenceNanos > Target.SILENCE_NANOS
                 && !leader.hasClaimAfter(nowNanos - Math.min(silenceNanos, MAX_CLAIM_AGE_NANOS));
     }
 

@@ -52,7 +52,8 @@ class MassEventTest {
         int orderCount = 10_000;
         TestGrid grid = createCrossingBook(orderCount);
 
-        int[] counts = IntStream.range(0, 20).map(tick -> countEventsOfTick(grid)).toArray();
+        int[] counts =
+                IntStream.range(0, 20).map(tick -> countEventsOfTick(grid)).toArray();
 
         assertThat(IntStream.of(counts).sum()).isEqualTo(SLOT_COUNT * orderCount);
         assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(MAX_EVENTS_PER_TICK);
