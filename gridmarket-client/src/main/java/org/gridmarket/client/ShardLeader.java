@@ -38,6 +38,7 @@ final class ShardLeader implements Target {
     private volatile @Nullable String leaderAddress;
     private volatile long failureNanos = System.nanoTime() - FAST_SEARCH_NANOS;
     private long claimNanos = System.nanoTime() - PROBE_TIMEOUT_NANOS;
+    private long confirmationNanos = claimNanos;
     private long leaderTerm;
 
     ShardLeader(Routing routing, int shardId) {
@@ -75,9 +76,12 @@ final class ShardLeader implements Target {
         }
     }
 
-    /** Returns whether the present leader has answered a search after {@code nanos}. */
+    /**
+     * Returns whether, after {@code nanos}, the present leader has named itself and another replica has named it too. An
+     * isolated leader names itself for longer than an election takes.
+     */
     synchronized boolean hasClaimAfter(long nanos) {
-        return leaderAddress != null && claimNanos - nanos > 0;
+        return leaderAddress != null && claimNanos - nanos > 0 && confirmationNanos - nanos > 0;
     }
 
     @Override
@@ -100,6 +104,7 @@ final class ShardLeader implements Target {
                 response -> {
                     expireProbe(probe);
                     adoptClaim(probe.node(), response);
+                    recordConfirmation(probe.node(), response);
                 },
                 status -> {
                     expireProbe(probe);
@@ -115,6 +120,18 @@ final class ShardLeader implements Target {
         long intervalNanos =
                 System.nanoTime() - failureNanos < FAST_SEARCH_NANOS ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
         routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
+    }
+
+    private synchronized void recordConfirmation(RoutingTable.Node node, GetLeaderResponse response) {
+        RoutingTable table = routing.getTable();
+        RoutingTable.Shard shard = table.shards().get(shardId);
+        RoutingTable.Node namedNode = table.nodes().get(response.getLeaderNodeId());
+        boolean isOnlyReplica = shard != null && shard.replicaNodeIds().size() == 1;
+        if (namedNode != null
+                && namedNode.grpcAddress().equals(leaderAddress)
+                && (isOnlyReplica || !namedNode.id().equals(node.id()))) {
+            confirmationNanos = System.nanoTime();
+        }
     }
 
     private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {

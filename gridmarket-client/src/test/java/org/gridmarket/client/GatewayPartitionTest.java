@@ -73,6 +73,19 @@ class GatewayPartitionTest {
         }
     }
 
+    @Test
+    void silentLeaderThatNoFollowerConfirmsIsUnreachable() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.createOptions())) {
+            cluster.steps.add(Step.IGNORE);
+            var unused = sendCommand(client, 1);
+            cluster.pauseFollower();
+
+            waitUntil(() -> client.getShardSilence().toMillis() > 1500);
+
+            assertThat(client.listUnreachableShardIds()).containsExactly(ScriptedCluster.SHARD_ID);
+        }
+    }
+
     private static CompletableFuture<CommandResult> sendCommand(GridClient client, long sequence) {
         CompletableFuture<CommandResult> result = new CompletableFuture<>();
         client.send(

@@ -145,6 +145,10 @@ final class ScriptedCluster implements AutoCloseable {
         term = newTerm;
     }
 
+    synchronized void pauseFollower() {
+        pausedIndex = 1 - leaderIndex;
+    }
+
     synchronized void sendGatewayHeartbeats() {
         gatewayObservers.forEach(observer -> observer.onNext(gatewayHeartbeat));
     }
