@@ -13,6 +13,7 @@ final class WorkBudget {
 
     WorkBudget(int unitsPerMillisecond) {
         this.unitsPerMillisecond = unitsPerMillisecond;
+        renew(ShardClock.TICK_MILLIS);
     }
 
     void renew(long elapsedMillis) {

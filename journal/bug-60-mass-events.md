@@ -1,0 +1,29 @@
+# Mass events stalled a shard
+
+- **Found by:** An outside review of the engine under stress.
+- **Cause:** A derating curtailed all feeders in one tick. Without headroom, `Crosser` read the whole book once for each slot, in every tick with a command.
+- **Fix:** Each has a `WorkBudget` for the shard. Curtailment proceeds by feeders, and a crossing sweep resumes at its next slot.
+- **Test:** `MassEventTest`, whose derating and crossing cases fail without the fix.
+- **Cost:** A shard curtails about 500,000 fills a second, so the derating below stays pending for about 5 s. Crossing reads 300,000 orders a second, so
+  with no headroom on a whole large shard, opposite orders wait for tens of seconds. Rules and format version 3.
+
+Thread CPU of the longest tick, for the engine alone on a saturated machine, once each:
+
+| Case | Before | After |
+|---|---|---|
+| 333,000 orders on 750 feeders, of which a derating curtails 273,000 | 1,159 ms | 243 ms |
+| A depot with 64,000 buys and sells and no headroom: the first ticks | 1,006 ms | 441 ms |
+| The same: the mean of later ticks with one command each | 249 ms | 42 ms |
+| The depot under a 2 MW limit, through the gate | Not changed | 322 ms |
+| 333,000 expiries at a slot's end | 224 ms | Not changed |
+| A price drop fills 333,000 orders within 20 s | 62 ms | Not changed |
+
+The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped by 28 minutes. Budgets follow market time, so that tick ran its relief rounds with no limit.
+
+## Open
+
+`MassEventTest` marks the first two as expected failures.
+
+- The expiries at a slot's end run in one input, whose length grows with the shard.
+- The curtailment of one feeder, and the crossing of one slot, cannot be interrupted.
+- A herd beyond capacity, and the replay after a whole cell's restart, are not changed.
