@@ -1,6 +1,6 @@
 # Mass events stalled a shard
 
-- **Found by:** An outside review of the engine under stress.
+- **Found by:** Stress runs of the engine.
 - **Cause:** A derating curtailed all feeders in one tick. Without headroom, `Crosser` read the whole book once for each slot, in every tick with a command.
 - **Fix:** Each has a `WorkBudget` for the shard. Curtailment proceeds by feeders, and a crossing sweep resumes at its next slot.
 - **Test:** `MassEventTest`, whose derating and crossing cases fail without the fix.
@@ -26,4 +26,7 @@ The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped
 
 - The expiries at a slot's end run in one input, whose length grows with the shard.
 - The curtailment of one feeder, and the crossing of one slot, cannot be interrupted.
-- A herd beyond capacity, and the replay after a whole cell's restart, are not changed.
+- A whole cell's restart took 162 s with all three nodes on one contended core (`tools/measure_recovery.py cell work --devices 100000 --rate 6000
+  --warm-up-seconds 5 --duration-seconds 170`). A shard decides nothing until a replica has replayed its log. `SnapshotTriggerTest` has an expected
+  failure for one gap, that no time bounds a leader's log; its share of the 162 s was not measured.
+- The collapse under a herd was recorded with 4 million devices on 12 machines. A herd of 60,000 commands/s on three cores did not reproduce it.

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTriggerTest {
@@ -27,6 +28,15 @@ class SnapshotTriggerTest {
         assertThat(trigger.isDue(true)).isFalse();
 
         trigger.recordEntry(3 * logBytes, 0);
+        assertThat(trigger.isDue(true)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Only size and count bound a leader's log, which it may have to replay after a whole cell's restart")
+    void leaderTakesASnapshotBeforeItsReplayExceedsTheRecoveryLimit() {
+        trigger.recordEntry(1, SECONDS.toNanos(90));
+
         assertThat(trigger.isDue(true)).isTrue();
     }
 
