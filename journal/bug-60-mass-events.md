@@ -29,4 +29,6 @@ The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped
 - A whole cell's restart took 162 s with all three nodes on one contended core (`tools/measure_recovery.py cell work --devices 100000 --rate 6000
   --warm-up-seconds 5 --duration-seconds 170`). A shard decides nothing until a replica has replayed its log. `SnapshotTriggerTest` has an expected
   failure for one gap, that no time bounds a leader's log; its share of the 162 s was not measured.
-- The collapse under a herd was recorded with 4 million devices on 12 machines. A herd of 60,000 commands/s on three cores did not reproduce it.
+- The collapse under a herd was recorded with 4 million devices on 12 machines. On three contended cores, a herd of 60,000 commands/s had a p99 of
+  0.4 s. With 80,000/s and nodes limited to C1 it had 12.6 s, and recovered in 12 s with no failure. Its quotes were up to 5.1 s old at a load
+  generator that was itself saturated, so their age at the nodes is unknown.
