@@ -6,7 +6,7 @@ import org.gridmarket.core.state.Codec;
  * A root's latest two-phase transfer of load between the supply slices of its feeders.
  *
  * @param open whether the feeders should prepare. Otherwise the round has been committed
- * @param includedSlots 1 for each slot that the round balances
+ * @param includedSlots 1 or {@link #REPAIRING} for each slot that the round balances
  * @param levelsWh for every slot, the root's load when it was last balanced. A feeder's target is its share of that
  * @param republishedSlots 1 for each slot whose import some feeder has not reported since its curve changed. A new value in
  *     {@code importsWh} may then stem from trades on the old curve, so it does not change the supplier's payment
@@ -21,6 +21,9 @@ public record BalancingRound(
         SlotValues republishedSlots,
         SlotValues importsWh,
         SlotValues suspendedSlots) {
+    /** The round serves no demand in the slot, so that all loads reach the level's tranche after a suspension or relief. */
+    public static final int REPAIRING = 2;
+
     /** The slot was suspended when the open round began, so the replies to that round give its exact import. */
     public static final int MEASURING = 1;
 
@@ -32,6 +35,10 @@ public record BalancingRound(
 
     public boolean isPreparing(long epochSlot) {
         return open && includedSlots.get(epochSlot) != 0;
+    }
+
+    public boolean isRepairing(long epochSlot) {
+        return open && includedSlots.get(epochSlot) == REPAIRING;
     }
 
     public int getLevelWh(long epochSlot) {

@@ -18,6 +18,7 @@ import org.gridmarket.core.state.Codec;
  * @param republishedCounts the number of markets that require the slot in {@link BalancingRound#republishedSlots}
  * @param knownImportsWh the net import by the last report of every feeder, also of those that are cut off
  * @param suspendedCounts the number of markets that require the slot in {@link BalancingRound#suspendedSlots}
+ * @param repairCounts the number of feeders that request a {@linkplain BalancingRound#REPAIRING repairing} round
  * @param receivedShare the share in the child's latest signal
  */
 public record SliceReport(
@@ -33,6 +34,7 @@ public record SliceReport(
         SlotValues republishedCounts,
         SlotValues knownImportsWh,
         SlotValues suspendedCounts,
+        SlotValues repairCounts,
         int receivedShare) {
     public static final SliceReport NONE = new SliceReport(
             0,
@@ -40,6 +42,7 @@ public record SliceReport(
             0,
             0,
             0,
+            SlotValues.ZEROS,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
@@ -70,6 +73,7 @@ public record SliceReport(
                 republishedCounts.transfer(codec),
                 codec.getVersion() > 2 ? knownImportsWh.transfer(codec) : newImportsWh,
                 codec.getVersion() > 2 ? suspendedCounts.transfer(codec) : SlotValues.ZEROS,
+                codec.getVersion() > 2 ? repairCounts.transfer(codec) : SlotValues.ZEROS,
                 codec.getVersion() > 2 ? codec.transfer(receivedShare) : 0);
         return codec.isReading() ? result : this;
     }

@@ -9,6 +9,7 @@ public enum Check {
     SCHEDULE("each schedule change is consistent and not in the past"),
     MONEY("every account equals its recomputed postings"),
     SUPPLY_COST("suppliers get their merit-order cost within 1%"),
+    DEVICE_PAYMENTS("devices pay at least the merit-order cost of their net flow"),
     REPLICA_LOGS("the replicas' logs and state hashes agree"),
     HISTORY("each stored history equals the replayed events"),
     MOVES("a moved market has one owner and keeps its events");

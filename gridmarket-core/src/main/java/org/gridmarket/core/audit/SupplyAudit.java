@@ -5,69 +5,82 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.audit.PriceBounds.CostRange;
+import org.gridmarket.core.audit.SlotHistory.BaseLoadChange;
+import org.gridmarket.core.audit.SlotHistory.Transition;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceEvent;
-import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.MarketOverview;
 
 /**
- * Compares each supplier's payments with the merit-order cost of the net import, in the slots whose supply and base load did
- * not change once trading had begun. Use one instance for each shard, and {@linkplain #addAll add} them. It is not thread-safe.
+ * Compares what each supplier received, and what the devices of its tree paid, with the merit-order cost of their trades. It prices
+ * each trade from the logged publications and forecasts. Use one instance for each shard, and {@linkplain #addAll add} them. It is
+ * not thread-safe.
  */
 public final class SupplyAudit {
     private static final BigInteger COST_PER_ALLOWED_DEVIATION = BigInteger.valueOf(100);
 
-    /** The market time that a new base load gets to reach the prices of every feeder. */
+    /** The least market time that a new publication or base load gets to reach the prices of every feeder. */
     private static final long PROPAGATION_MILLIS = 60_000;
 
     private final Map<String, Tree> treesByRootId = new TreeMap<>();
     private final Map<String, Tree> treesByMarketId = new HashMap<>();
     private final Set<String> unopenedMarketIds = new HashSet<>();
+    private final Map<String, BaseLoadHistory> baseLoadsByMarketId = new HashMap<>();
+    private final PropagationLog propagationLog = new PropagationLog();
+    private final List<PropagationLog> propagationLogs = new ArrayList<>(List.of(propagationLog));
+
+    /** The postings with rent since the last event. */
+    private final List<Posting> rentPostings = new ArrayList<>();
+
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
+
+    /** Whether curve rent was enabled while a market was overloaded. The operator funds the rent for relieving that. */
+    private boolean operatorFundsRent;
 
     private static final class Tree {
         final Long2ObjectMap<Slot> slots = new Long2ObjectOpenHashMap<>();
-        int marketCount;
-        long lastJoinMillis;
+        final Set<String> marketIds = new HashSet<>();
 
         Slot getSlot(long startMillis) {
             return slots.computeIfAbsent(startMillis, key -> new Slot());
         }
     }
 
-    /** Base load is held by the first slot of its half hour. */
     private static final class Slot {
-        final Set<List<Tranche>> publications = new HashSet<>();
-        final Map<String, TimedLoad> baseLoadsByMarketId = new HashMap<>();
-        long firstTradeMillis = Long.MAX_VALUE;
-        long importWh;
+        final SlotHistory history = new SlotHistory();
+        final RentPayments rentPayments = new RentPayments();
         Money money = Money.ZERO;
         boolean unbalanced;
 
         void add(Slot other) {
-            publications.addAll(other.publications);
-            other.baseLoadsByMarketId.forEach((marketId, load) -> baseLoadsByMarketId.merge(
-                    marketId, load, (first, second) -> first.setMillis > second.setMillis ? first : second));
-            firstTradeMillis = Math.min(firstTradeMillis, other.firstTradeMillis);
-            importWh += other.importWh;
+            history.addAll(other.history);
+            rentPayments.addAll(other.rentPayments);
             money = money.plus(other.money);
             unbalanced |= other.unbalanced;
         }
     }
-
-    private record TimedLoad(long watts, long setMillis) {}
 
     /** Receives an operation that a shard accepted at {@code marketMillis}. */
     public void apply(Operation operation, long marketMillis) {
@@ -80,26 +93,29 @@ public final class SupplyAudit {
         } else if (operation instanceof Operation.OpenMarket market) {
             unopenedMarketIds.remove(market.marketId());
         } else if (operation instanceof Operation.AddChild child) {
-            getTree(child.marketId()).lastJoinMillis = marketMillis;
+            getBaseLoads(child.childId()).markJoined();
         } else if (operation instanceof Operation.PublishSupply supply) {
             Tree tree = getTree(supply.marketId());
             supply.slots()
                     .forEach(slot ->
-                            tree.getSlot(slot.startMillis()).publications.add(slot.tranches()));
+                            tree.getSlot(slot.startMillis()).history.addPublication(marketMillis, slot.tranches()));
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
-            setBaseLoad(baseLoad, unopenedMarketIds.contains(baseLoad.marketId()) ? 0 : marketMillis);
+            getBaseLoads(baseLoad.marketId())
+                    .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));
         }
     }
 
-    private void setBaseLoad(Operation.SetBaseLoad operation, long marketMillis) {
-        Tree tree = getTree(operation.marketId());
-        for (BaseLoad load : operation.loads()) {
-            tree.getSlot(load.startMillis())
-                    .baseLoadsByMarketId
-                    .merge(
-                            operation.marketId(),
-                            new TimedLoad(load.watts(), marketMillis),
-                            (oldLoad, newLoad) -> oldLoad.watts == newLoad.watts ? oldLoad : newLoad);
+    private BaseLoadHistory getBaseLoads(String marketId) {
+        return baseLoadsByMarketId.computeIfAbsent(marketId, id -> new BaseLoadHistory());
+    }
+
+    /** Must follow each tick of the shard. */
+    public void acceptTick(ShardQueries queries) {
+        if (propagationLog.countTick()) {
+            List<MarketOverview> markets = queries.listMarkets();
+            propagationLog.addSample(queries.getMarketMillis(), markets);
+            operatorFundsRent |= queries.getParameters().get(Parameter.MAX_CURVE_RENT) > 0
+                    && markets.stream().anyMatch(market -> market.changeStatus().overload() != null);
         }
     }
 
@@ -110,7 +126,8 @@ public final class SupplyAudit {
 
     private void addMarket(String marketId, String rootId) {
         Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
-        tree.marketCount += treesByMarketId.put(marketId, tree) == null ? 1 : 0;
+        tree.marketIds.add(marketId);
+        treesByMarketId.put(marketId, tree);
     }
 
     /** An ancestor on another shard has only rent rows here, and gets a tree that is never checked. */
@@ -119,6 +136,11 @@ public final class SupplyAudit {
     }
 
     public void accept(DeviceEvent event) {
+        // Relief fills only queued orders.
+        if (event.getType() == EventType.FILLED) {
+            rentPostings.forEach(posting -> addRelief(posting, event.getTimeMillis()));
+        }
+        rentPostings.clear();
         for (int index = 0; index < event.getChangeCount(); index++) {
             addImport(
                     event.getFeederId(),
@@ -129,9 +151,24 @@ public final class SupplyAudit {
     }
 
     void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
-        Slot slot = getTree(feederId).getSlot(startMillis - startMillis % slotMillis);
-        slot.importWh += importWh;
-        slot.firstTradeMillis = Math.min(slot.firstTradeMillis, tradeMillis);
+        getTree(feederId)
+                .getSlot(startMillis - startMillis % slotMillis)
+                .history
+                .addTrade(tradeMillis, importWh);
+    }
+
+    /** Must precede the event of the posting. */
+    public void accept(Posting posting) {
+        if (RentPayments.computeRent(posting) != 0) {
+            rentPostings.add(posting);
+        }
+    }
+
+    void addRelief(Posting posting, long marketMillis) {
+        getTree(posting.feederId())
+                .getSlot(posting.slotStartMillis())
+                .rentPayments
+                .addPosting(posting, marketMillis);
     }
 
     public void accept(SettlementRow row) {
@@ -145,7 +182,7 @@ public final class SupplyAudit {
         acceptUnbalancedSlot(row.nodeId(), row.slotStartMillis());
     }
 
-    /** Receives a slot that a market closed before it could balance the slices below it. The supplier keeps any excess. */
+    /** Receives a slot that a market closed before it could balance the slices below it. */
     public void acceptUnbalancedSlot(String marketId, long slotStartMillis) {
         getTree(marketId).getSlot(slotStartMillis).unbalanced = true;
     }
@@ -154,11 +191,14 @@ public final class SupplyAudit {
         other.treesByRootId.forEach((rootId, otherTree) -> {
             slotMillis = other.slotMillis;
             Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
-            tree.marketCount += otherTree.marketCount;
-            tree.lastJoinMillis = Math.max(tree.lastJoinMillis, otherTree.lastJoinMillis);
+            tree.marketIds.addAll(otherTree.marketIds);
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
+        other.baseLoadsByMarketId.forEach(
+                (marketId, history) -> getBaseLoads(marketId).addAll(history));
+        propagationLogs.addAll(other.propagationLogs);
+        operatorFundsRent |= other.operatorFundsRent;
     }
 
     /**
@@ -166,88 +206,131 @@ public final class SupplyAudit {
      * or still open, only a payment by the devices below the cost counts.
      */
     public int check(long fromMillis, Violations violations) {
+        propagationLogs.removeIf(PropagationLog::isEmpty);
         int slotCount = 0;
         for (Map.Entry<String, Tree> entry : treesByRootId.entrySet()) {
-            List<Comparison> comparisons = entry.getValue()
-                    .slots
-                    .keySet()
-                    .longStream()
-                    .sorted()
-                    .filter(startMillis -> hasOneCurve(entry.getValue(), startMillis, fromMillis))
-                    .mapToObj(startMillis -> compareSlot(entry.getValue(), startMillis))
-                    .toList();
-            checkTree(entry.getKey(), comparisons, violations);
+            List<Comparison> comparisons = compareSlots(entry.getValue(), fromMillis);
+            checkSupplier(entry.getKey(), comparisons, violations);
+            comparisons.forEach(comparison -> checkDevices(entry.getKey(), comparison, violations));
             slotCount += comparisons.size();
         }
         return slotCount;
     }
 
-    private record Comparison(long startMillis, BigInteger paid, BigInteger cost, BigInteger deviation) {}
+    /** @param rounding the most by which the markets' whole Wh can change an amount */
+    private record Comparison(long startMillis, Slot slot, CostRange cost, BigInteger rounding) {
+        /** Returns the cost in the range that is closest to the supplier's payment. */
+        BigInteger getClosestCost() {
+            return slot.money.paidToSupply().max(cost.lowest()).min(cost.highest());
+        }
 
-    private static void checkTree(String rootId, List<Comparison> comparisons, Violations violations) {
-        BigInteger cost = comparisons.stream().map(slot -> slot.cost.abs()).reduce(BigInteger.ZERO, BigInteger::add);
-        BigInteger deviation = comparisons.stream().map(Comparison::deviation).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger computeDeviation() {
+            BigInteger underpayment = getClosestCost().subtract(slot.money.paidToSupply());
+            BigInteger deviation =
+                    slot.unbalanced ? underpayment.subtract(slot.money.supplySpread()) : underpayment.abs();
+            return deviation.subtract(rounding).max(BigInteger.ZERO);
+        }
+    }
+
+    private List<Comparison> compareSlots(Tree tree, long fromMillis) {
+        NavigableMap<Long, List<Long>> slotStartsByPeriod = tree.slots
+                .keySet()
+                .longStream()
+                .boxed()
+                .filter(startMillis -> tree.getSlot(startMillis).history.isTradedOnlyAfter(fromMillis))
+                .sorted()
+                .collect(Collectors.groupingBy(
+                        startMillis -> startMillis - startMillis % BaseLoad.PERIOD_MILLIS,
+                        TreeMap::new,
+                        Collectors.toList()));
+        Map<Long, List<BaseLoadChange>> changesByPeriod =
+                listBaseLoadChanges(tree, slotStartsByPeriod.navigableKeySet());
+        List<Comparison> comparisons = new ArrayList<>();
+        slotStartsByPeriod.forEach((periodMillis, slotStarts) -> {
+            for (long startMillis : slotStarts) {
+                Slot slot = tree.getSlot(startMillis);
+                CostRange cost = slot.history.computeCost(
+                        changesByPeriod.getOrDefault(periodMillis, List.of()), this::findTransition, slotMillis / 1000);
+                // Each market rounds its part of every tranche edge to a whole Wh.
+                BigInteger rounding = BigInteger.valueOf(tree.marketIds.size() * slot.history.computePriceRange());
+                comparisons.add(new Comparison(startMillis, slot, cost, rounding));
+            }
+        });
+        return comparisons;
+    }
+
+    private Map<Long, List<BaseLoadChange>> listBaseLoadChanges(Tree tree, NavigableSet<Long> periodsMillis) {
+        Map<Long, List<BaseLoadChange>> changesByPeriod = new HashMap<>();
+        Map<Long, Transition> transitionsByMillis = new HashMap<>();
+        for (String marketId : tree.marketIds) {
+            getBaseLoads(marketId)
+                    .forEachChange(
+                            periodsMillis,
+                            (periodMillis, changeMillis, deltaWatts) -> changesByPeriod
+                                    .computeIfAbsent(periodMillis, key -> new ArrayList<>())
+                                    .add(new BaseLoadChange(
+                                            transitionsByMillis.computeIfAbsent(changeMillis, this::findTransition),
+                                            deltaWatts)));
+        }
+        return changesByPeriod;
+    }
+
+    /** A change goes up to the root and then down to every feeder, and each way needs all shards to be synchronized. */
+    private Transition findTransition(long changeMillis) {
+        if (changeMillis == BaseLoadHistory.SETUP_MILLIS) {
+            return new Transition(changeMillis, changeMillis);
+        }
+        return new Transition(
+                propagationLogs.stream()
+                        .mapToLong(log -> log.findEarlierMillis(changeMillis))
+                        .reduce(changeMillis, Math::min),
+                Math.max(
+                        changeMillis + PROPAGATION_MILLIS,
+                        findSynchronizedMillis(findSynchronizedMillis(changeMillis))));
+    }
+
+    private long findSynchronizedMillis(long millis) {
+        return propagationLogs.stream()
+                .mapToLong(log -> log.findSynchronizedMillis(millis))
+                .reduce(millis, Math::max);
+    }
+
+    private static void checkSupplier(String rootId, List<Comparison> comparisons, Violations violations) {
+        BigInteger cost =
+                comparisons.stream().map(slot -> slot.getClosestCost().abs()).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger deviation =
+                comparisons.stream().map(Comparison::computeDeviation).reduce(BigInteger.ZERO, BigInteger::add);
         if (deviation.multiply(COST_PER_ALLOWED_DEVIATION).compareTo(cost) > 0) {
-            Comparison worst = Collections.max(comparisons, Comparator.comparing(Comparison::deviation));
+            Comparison worst = Collections.max(comparisons, Comparator.comparing(Comparison::computeDeviation));
             violations.add(
                     Check.SUPPLY_COST,
                     "payments to the supplier of '" + rootId + "' deviate by " + formatPounds(deviation)
                             + " from a merit-order cost of " + formatPounds(cost) + "; slot "
-                            + Instant.ofEpochMilli(worst.startMillis) + " paid " + formatPounds(worst.paid)
-                            + " for a cost of " + formatPounds(worst.cost));
+                            + Instant.ofEpochMilli(worst.startMillis) + " paid "
+                            + formatPounds(worst.slot.money.paidToSupply()) + " for a cost of "
+                            + formatPounds(worst.getClosestCost()));
+        }
+    }
+
+    /** Releases and curtailments count at their value, so that neither a release margin nor a refund hides a deficit. */
+    private void checkDevices(String rootId, Comparison comparison, Violations violations) {
+        Money money = comparison.slot.money;
+        BigInteger rent = money.computeNetworkRent();
+        BigInteger paid = money.paidToSupply()
+                .add(money.supplySpread())
+                .add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
+        BigInteger tolerance = comparison.rounding.add(comparison.slot.rentPayments.computeUnfundedLimit(
+                comparison.startMillis, comparison.startMillis + slotMillis, propagationLogs));
+        if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
+            violations.add(
+                    Check.DEVICE_PAYMENTS,
+                    "in slot " + Instant.ofEpochMilli(comparison.startMillis) + ", the devices below '" + rootId
+                            + "' paid " + formatPounds(paid) + ", including a network rent of " + formatPounds(rent)
+                            + ", for a merit-order cost of at least " + formatPounds(comparison.cost.lowest()));
         }
     }
 
     private static String formatPounds(BigInteger amount) {
         return "GBP " + Units.toPounds(amount).setScale(2, RoundingMode.HALF_UP);
-    }
-
-    private static boolean hasOneCurve(Tree tree, long startMillis, long fromMillis) {
-        Slot slot = tree.getSlot(startMillis);
-        long changeMillis = tree.lastJoinMillis < startMillis + BaseLoad.PERIOD_MILLIS ? tree.lastJoinMillis : 0;
-        for (TimedLoad load : listBaseLoads(tree, startMillis)) {
-            changeMillis = Math.max(changeMillis, load.setMillis);
-        }
-        return slot.publications.size() == 1
-                && slot.firstTradeMillis != Long.MAX_VALUE
-                && slot.firstTradeMillis > Math.max(fromMillis, changeMillis + PROPAGATION_MILLIS);
-    }
-
-    private static List<TimedLoad> listBaseLoads(Tree tree, long startMillis) {
-        Slot slot = tree.slots.get(startMillis - startMillis % BaseLoad.PERIOD_MILLIS);
-        return slot == null ? List.of() : List.copyOf(slot.baseLoadsByMarketId.values());
-    }
-
-    private Comparison compareSlot(Tree tree, long startMillis) {
-        Slot slot = tree.getSlot(startMillis);
-        List<Tranche> tranches = slot.publications.iterator().next();
-        long baseWatts = listBaseLoads(tree, startMillis).stream()
-                .mapToLong(TimedLoad::watts)
-                .sum();
-        BigInteger cost = BigInteger.valueOf(computeCost(tranches, baseWatts, slot.importWh));
-        BigInteger underpayment = cost.subtract(slot.money.paidToSupply());
-        BigInteger deviation = slot.unbalanced ? underpayment.subtract(slot.money.supplySpread()) : underpayment.abs();
-        // Each market rounds its part of every tranche edge to a whole Wh.
-        BigInteger rounding = BigInteger.valueOf((long) tree.marketCount
-                * (tranches.get(tranches.size() - 1).price() - tranches.get(0).price()));
-        return new Comparison(
-                startMillis,
-                slot.money.paidToSupply(),
-                cost,
-                deviation.subtract(rounding).max(BigInteger.ZERO));
-    }
-
-    /** The first tranche also takes net export, and the last any load beyond the published quantity. */
-    private long computeCost(List<Tranche> tranches, long baseWatts, long importWh) {
-        long cost = importWh * tranches.get(0).price();
-        long edgeWatts = -baseWatts;
-        for (int index = 1; index < tranches.size(); index++) {
-            edgeWatts += tranches.get(index - 1).quantityWatts();
-            long edgeWh = Units.computeEnergyWh(edgeWatts, slotMillis / 1000);
-            long beyondEdgeWh = Math.max(importWh, edgeWh) - Math.max(0, edgeWh);
-            cost += beyondEdgeWh
-                    * (tranches.get(index).price() - tranches.get(index - 1).price());
-        }
-        return cost;
     }
 }

@@ -27,6 +27,12 @@ final class BalancingHandler implements FeederSlices.Listener {
     }
 
     @Override
+    public void onRoundEnded(int slot) {
+        book.depthWait.recordRound(slot);
+        book.releaseWait.recordRound(slot);
+    }
+
+    @Override
     public boolean isFillWaiting(int slot) {
         return book.depthWait.isWaitingIn(slot) || book.releaseWait.isWaitingIn(slot);
     }

@@ -35,8 +35,9 @@ final class Book {
     final Positions positions;
     final Ledger ledger;
     final FeederSlices slices;
-    final DepthWait depthWait = new DepthWait(this);
-    final DepthWait releaseWait = new DepthWait(this);
+    final DepthWait depthWait = new DepthWait(this, DepthWait.ROUND_TIMEOUT_MILLIS);
+    final DepthWait releaseWait = new DepthWait(this, DepthWait.PROGRESS_TIMEOUT_MILLIS);
+    final ReleaseCredits releaseCredits = new ReleaseCredits();
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
@@ -197,6 +198,7 @@ final class Book {
         slices.closeSlot();
         depthWait.closeSlot();
         releaseWait.closeSlot();
+        releaseCredits.closeSlot(horizon.toEpochSlot(0));
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -230,6 +232,7 @@ final class Book {
         if (codec.getVersion() > 2) {
             releaseWait.transfer(codec);
         }
+        releaseCredits.transfer(codec);
         deliveredFloors.transfer(codec);
         maker.transfer(codec);
 

@@ -10,7 +10,11 @@ import org.gridmarket.core.time.Horizon;
  * tranche's price while other feeders hold better depth. After a timeout, or while the root is unreachable, they trade at that price.
  */
 final class DepthWait {
-    private static final int TIMEOUT_MILLIS = 3000;
+    /** How long a fill waits for the result of a round. */
+    static final int ROUND_TIMEOUT_MILLIS = 3000;
+
+    /** How long a trade waits while no part of it executes. Between shards, it needs several rounds to pass a tranche edge. */
+    static final int PROGRESS_TIMEOUT_MILLIS = 10_000;
 
     /** On a fast clock, a wait that begins at the gate must end before its slot starts. See journal/supply-depth.md. */
     private static final int MARKET_TIMEOUT_MILLIS = 90_000;
@@ -18,14 +22,17 @@ final class DepthWait {
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final Book book;
+    private final int roundTimeoutMillis;
     private final BitSet waitingSlots = new BitSet();
     private long deadlineMillis = NO_DEADLINE;
+    private long progressDeadlineMillis = NO_DEADLINE;
     private long marketDeadlineMillis = NO_DEADLINE;
 
     /** Whether a slot has been retried since {@link #pollRetry}. */
     private boolean retryDue;
 
-    DepthWait(Book book) {
+    DepthWait(Book book, int roundTimeoutMillis) {
+        this.roundTimeoutMillis = roundTimeoutMillis;
         this.book = book;
     }
 
@@ -51,13 +58,22 @@ final class DepthWait {
     }
 
     void restartTimeouts() {
-        deadlineMillis = book.horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
+        recordProgress();
         marketDeadlineMillis = book.horizon.getClock().getMarketMillis() + MARKET_TIMEOUT_MILLIS;
     }
 
-    /** Restarts the real timeout after part of a waiting trade has executed, because a round brings at most one slice of a tranche. */
+    /** Restarts the real timeouts after part of a waiting trade has executed, because a round brings at most one slice of a tranche. */
     void recordProgress() {
-        deadlineMillis = book.horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
+        progressDeadlineMillis = book.horizon.getClock().getRealMillis() + PROGRESS_TIMEOUT_MILLIS;
+        deadlineMillis = book.horizon.getClock().getRealMillis() + roundTimeoutMillis;
+    }
+
+    /** Restarts the round timeout after a round for {@code slot} has ended. */
+    void recordRound(int slot) {
+        if (waitingSlots.get(slot)) {
+            deadlineMillis =
+                    Math.min(progressDeadlineMillis, book.horizon.getClock().getRealMillis() + roundTimeoutMillis);
+        }
     }
 
     private boolean hasExpired() {
@@ -111,6 +127,7 @@ final class DepthWait {
             deadlineMillis = codec.transfer(deadlineMillis);
             marketDeadlineMillis = codec.transfer(marketDeadlineMillis);
         }
+        progressDeadlineMillis = codec.getVersion() > 2 ? codec.transfer(progressDeadlineMillis) : deadlineMillis;
         retryDue = codec.getVersion() > 2 && codec.transfer(retryDue);
     }
 }

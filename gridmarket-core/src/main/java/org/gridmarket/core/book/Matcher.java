@@ -17,7 +17,10 @@ final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
     private static final int MIN_REQUEST_SECONDS = 36;
 
-    /** GBP 1: the most supply spread that an order pays to fill at its command. See journal/supply-depth.md. */
+    /** An order pays a supply spread of up to 4p per kWh to fill at its command, and in total between 25p and GBP 1. */
+    private static final long COMMAND_SPREAD_PER_WH = 4000;
+
+    private static final long MIN_COMMAND_SPREAD = 25_000_000;
     private static final long MAX_COMMAND_SPREAD = 100_000_000;
 
     private record PlannedFill(int slot, long startSecond, int seconds, int watts) {}
@@ -66,7 +69,10 @@ final class Matcher {
     void fillAtCommand(int order) {
         if (orders.getUnfilledWh(order) > 0) {
             long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-            spreadBudget = advanceLimitWh >= orders.getEnergyWh(order) ? MAX_COMMAND_SPREAD : -1;
+            spreadBudget = advanceLimitWh >= orders.getEnergyWh(order)
+                    ? IntegerMath.clamp(
+                            COMMAND_SPREAD_PER_WH * orders.getUnfilledWh(order), MIN_COMMAND_SPREAD, MAX_COMMAND_SPREAD)
+                    : -1;
             fillSegments(order, Command.NO_QUOTE, advanceLimitWh, false);
             spreadBudget = -1;
         }
@@ -340,20 +346,21 @@ final class Matcher {
     /** Collects the segments of the order's window in {@code slot}. */
     private void collectSegments(int order, int slot) {
         splitAtFills(
+                order,
                 slot,
                 Math.max(book.getWindowStart(order), horizon.getStartSecond(slot)),
                 Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)));
     }
 
     /** Replaces the segments with {@code [start, end)}, split at the order's fills. */
-    private void splitAtFills(int slot, long start, long end) {
+    private void splitAtFills(int order, int slot, long start, long end) {
         segments.reset(slot);
         long gapStart = start;
         long gapEnd = end;
         for (int fill = schedule.findFirstEndingAfter(start);
                 fill < schedule.size() && schedule.getStart(fill) < end;
                 fill++) {
-            if (schedule.givesRelief(fill) && isOutside(fill, start, end)) {
+            if (schedule.givesRelief(fill) && isExcluded(order, fill, start, end)) {
                 // Its release may wait until the slot ends, so further power goes on top of it. That ends a second
                 // earlier, or the two would become indistinguishable in an event once both have begun.
                 gapEnd = Math.min(end, schedule.getEnd(fill) - 1);
@@ -362,7 +369,7 @@ final class Matcher {
             if (gapStart < schedule.getStart(fill)) {
                 segments.add(gapStart, schedule.getStart(fill), 0);
             }
-            if (!isOutside(fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
+            if (!isExcluded(order, fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
                 segments.add(schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill));
             }
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
@@ -372,9 +379,11 @@ final class Matcher {
         }
     }
 
-    /** Returns whether any part of {@code fill} lies outside {@code [start, end)}. */
-    private boolean isOutside(int fill, long start, long end) {
-        return schedule.getStart(fill) < start || schedule.getEnd(fill) > end;
+    /** Returns whether {@code fill} cannot take more power: it lies partly outside {@code [start, end)}, or beyond the limit price. */
+    private boolean isExcluded(int order, int fill, long start, long end) {
+        return schedule.getStart(fill) < start
+                || schedule.getEnd(fill) > end
+                || ReleasePlan.exceedsLimitPrice(orders, order, schedule, fill);
     }
 
     /**
@@ -410,7 +419,7 @@ final class Matcher {
         for (int fill = schedule.findFirstEndingAfter(start);
                 fill < schedule.size() && schedule.getStart(fill) < end;
                 fill++) {
-            if (!schedule.givesRelief(fill) && isOutside(fill, start, end)) {
+            if (!schedule.givesRelief(fill) && isExcluded(order, fill, start, end)) {
                 return 0;
             }
             neededWh += schedule.getSeconds(fill) != end - start ? 2 : 0;
@@ -418,8 +427,9 @@ final class Matcher {
         int heldWatts = schedule.getPeakWatts(start, end);
         long completeWatts =
                 Units.computePowerWatts(Units.computeEnergyWh(heldWatts, end - start) + neededWh, end - start);
-        int lowestWatts =
-                neededWh == orders.getUnfilledWh(order) ? heldWatts : findLowestWatts(slot, start, end, heldWatts);
+        int lowestWatts = neededWh == orders.getUnfilledWh(order)
+                ? heldWatts
+                : findLowestWatts(order, slot, start, end, heldWatts);
         return Math.max(0, Math.min(completeWatts - heldWatts, homeBookings.getMaxWatts(slot) - lowestWatts));
     }
 
@@ -431,14 +441,20 @@ final class Matcher {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
         long watts = schedule.isFull()
                         || schedule.getPeakWatts(start, horizon.getEndSecond(slot)) > schedule.getReliefWatts(start)
+                        || holdsExcludedFill(order, start, horizon.getEndSecond(slot))
                 ? 0
                 : computeNeededWatts(order, slot);
         return watts < computeMinIncreaseWatts(order, slot) ? 0 : watts;
     }
 
+    private boolean holdsExcludedFill(int order, long start, long end) {
+        int fill = schedule.findFirstEndingAfter(start);
+        return fill < schedule.size() && schedule.getStart(fill) < end && isExcluded(order, fill, start, end);
+    }
+
     /** Returns the order's lowest power in a segment of {@code [start, end)} that is long enough for a request. */
-    private int findLowestWatts(int slot, long start, long end, int peakWatts) {
-        splitAtFills(slot, start, end);
+    private int findLowestWatts(int order, int slot, long start, long end, int peakWatts) {
+        splitAtFills(order, slot, start, end);
         int watts = peakWatts;
         for (int segment = 0; segment < segments.size(); segment++) {
             if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {

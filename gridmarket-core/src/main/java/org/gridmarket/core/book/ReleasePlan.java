@@ -18,7 +18,7 @@ final class ReleasePlan {
             boolean fits = !orders.isCancelled(order)
                     && schedule.getStart(fill) >= orders.getEarliestStart(order)
                     && schedule.getEnd(fill) <= orders.getDeadline(order)
-                    && schedule.getAmount(fill) <= (long) orders.getMaxCost(order) * schedule.getEnergyWh(fill);
+                    && !exceedsLimitPrice(orders, order, schedule, fill);
             boolean overlaps = reliefFill >= 0 && schedule.getStart(fill) < schedule.getEnd(reliefFill);
             int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
             reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
@@ -41,6 +41,10 @@ final class ReleasePlan {
             releasing = true;
         }
         return releasing;
+    }
+
+    static boolean exceedsLimitPrice(OrderTable orders, int order, Schedule schedule, int fill) {
+        return schedule.getAmount(fill) > (long) orders.getMaxCost(order) * schedule.getEnergyWh(fill);
     }
 
     /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. */

@@ -37,6 +37,9 @@ final class Releaser {
 
     /** Releases what it can in the open transaction. A release is a trade, so it too waits for a valid quote. */
     void releaseExcess(int order) {
+        if (!orders.isReleasePending(order)) {
+            book.releaseCredits.closeAccounts(order);
+        }
         boolean pending = plan.compute(orders, order, schedule);
         if (pending && !book.horizon.getClock().isCurrentQuoteValid()) {
             retryAll();
@@ -77,6 +80,7 @@ final class Releaser {
             return false;
         }
         book.slices.requestDepth(row, deferredWh);
+        book.releaseCredits.openAccount(order, book.horizon.toEpochSlot(Horizon.toSlot(row)));
         plan.deferRelease(schedule, fill, deferredWh, orders.getMinWatts(order));
         if (plan.getReleasedWh(schedule, fill) > 0) {
             book.releaseWait.restartTimeouts();

@@ -97,6 +97,9 @@ final class ReliefTrader implements ReliefExecutor {
     @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
         Execution execution = new Execution(request);
+        if (hasTraded && request.step() != ReliefStep.BUY && request.step() != ReliefStep.RECALL) {
+            book.slices.closeRelief();
+        }
         switch (request.step()) {
             case ASK -> execution.serveSellers();
             case BID -> execution.serveBuyers(true);
@@ -152,6 +155,9 @@ final class ReliefTrader implements ReliefExecutor {
                 return 0;
             }
             if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {
+                return 0;
+            }
+            if (request.step().isReserving() && book.slices.isSuspended(Horizon.toSlot(congestedRow))) {
                 return 0;
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;

@@ -138,8 +138,10 @@ final class Trader {
         int slot = horizon.getSlot(schedule.getStart(fill));
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = schedule.prorateAmount(fill, -energyWh);
-        long value = postTrade(order, slot, energyWh, -paidAmount, Long.MAX_VALUE, false);
-        long amount = Math.max(value, -paidAmount);
+        long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
+        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false);
+        long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
+        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
         int sign = orders.getDirection(order).getSign();
         event.addChange(
                 FillKind.RELEASE,
@@ -209,10 +211,24 @@ final class Trader {
         long minAmount = kind == FillKind.FILL
                 ? (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh
                 : -schedule.prorateAmount(fill, -energyWh);
-        long maxAmount = kind == FillKind.CURTAILMENT ? minAmount : Long.MAX_VALUE;
+        long maxAmount = switch (kind) {
+            case FILL -> Long.MAX_VALUE;
+            case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
+            case CURTAILMENT -> minAmount;
+        };
         long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
+        if (kind == FillKind.RELEASE) {
+            book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
+        }
         updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
+    }
+
+    /** Returns the amount of a release of {@code -energyWh} after the order's {@linkplain ReleaseCredits credit}, if it has one. */
+    private long computeMaxReleaseAmount(int order, int slot, int energyWh, long minAmount) {
+        long credit = book.releaseCredits.getCredit(order, horizon.toEpochSlot(slot));
+        int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
+        return credit == 0 ? Long.MAX_VALUE : Math.max(minAmount, book.maker.computeValue(row, -energyWh) - credit);
     }
 
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */

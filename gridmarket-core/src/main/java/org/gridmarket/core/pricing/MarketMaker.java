@@ -175,9 +175,9 @@ public final class MarketMaker {
         return rent + energy.trade(slot, importWh, crossed);
     }
 
-    /** Does what {@link #trade} does, but charges no rent. */
+    /** Does what {@link #trade} does for one side of a relief trade, and charges no rent. */
     public long tradeEnergy(int slot, int importWh) {
-        return energy.trade(slot, importWh, false);
+        return energy.tradeRelief(slot, importWh);
     }
 
     public void collectHotObjects(List<Object> objects) {

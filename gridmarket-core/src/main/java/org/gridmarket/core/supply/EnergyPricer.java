@@ -97,6 +97,13 @@ public final class EnergyPricer {
         return amount;
     }
 
+    /** Does what {@link #trade} does for one side of a relief trade. */
+    public long tradeRelief(int slot, int importWh) {
+        long amount = trade(slot, importWh, false);
+        slices.recordRelief(slot, importWh);
+        return amount;
+    }
+
     private void addNetImport(int slot, int importWh) {
         rows.add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
         rows.add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);

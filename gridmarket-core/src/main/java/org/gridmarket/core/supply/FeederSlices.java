@@ -29,6 +29,8 @@ public final class FeederSlices {
         /** The depth that an order requested in {@code slot} has arrived, or the slot is no longer suspended. */
         void onDepthGranted(int slot);
 
+        void onRoundEnded(int slot);
+
         /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
         boolean isFillWaiting(int slot);
     }
@@ -48,6 +50,11 @@ public final class FeederSlices {
     private long unpricedEpochSlot;
 
     private SlotValues demandsWh = SlotValues.ZEROS;
+
+    /** The new demand that the last round's level had no room for. A round that follows at once serves it. */
+    private SlotValues carriedDemandsWh = SlotValues.ZEROS;
+
+    private final ReliefLoads reliefLoads = new ReliefLoads();
     private final BitSet requestedSlots = new BitSet();
 
     /** The slots that have changed since their last request. Only they request again, so rounds end when trading does. */
@@ -91,9 +98,11 @@ public final class FeederSlices {
                 signal.round().open() ? link.getSliceReport().preparedWh().get(epochSlot) : 0;
         if (suspendedSlots.get(slot) && !signal.round().isPreparing(epochSlot)) {
             // No price may be better than that of the last known level.
-            preparedWh = SupplySlice.of(curves, epochSlot, signal, 0).computeBalancingTransferWh(reportedWh[slot], 0);
+            preparedWh = SupplySlice.of(curves, epochSlot, signal).computeBalancingTransferWh(reportedWh[slot], 0);
         }
-        return SupplySlice.of(curves, epochSlot, signal, preparedWh);
+        return SupplySlice.of(curves, epochSlot, signal)
+                .withPendingTransfer(preparedWh, reliefLoads.getPreparedWh(epochSlot))
+                .withPendingTransfer(reliefLoads.getUnpreparedWh(epochSlot), 0);
     }
 
     SupplierPayment getPayment(int slot) {
@@ -116,6 +125,30 @@ public final class FeederSlices {
     void recordTrade(int slot) {
         changedSlots.set(slot);
         refreshSlot(slot, Boundary.PriceListener.NONE);
+    }
+
+    /** Records one side of a relief trade, after it has moved the net import. */
+    void recordRelief(int slot, long importWh) {
+        reliefLoads.addTrade(horizon.toEpochSlot(slot), boundary.isRoot() ? 0 : importWh);
+        if (hasEdges(slot)) {
+            recordTrade(slot);
+        }
+    }
+
+    /** Requests a repairing round for the relief that the feeder has traded. The other side must have traded or given up. */
+    public void closeRelief() {
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (reliefLoads.getOpenWh(epochSlot) != 0) {
+                reliefLoads.closeTrades(epochSlot);
+                reportDue = true;
+            }
+        }
+    }
+
+    /** Returns the net import that balancing rounds count. */
+    private long getBalancedWh(int slot) {
+        return getNetWh(slot) - reliefLoads.getUnpreparedWh(horizon.toEpochSlot(slot));
     }
 
     /** Requests {@code energyWh} more at the present price in the row's direction, from the other feeders' slices. */
@@ -163,6 +196,8 @@ public final class FeederSlices {
         reportDue |= signal.share() != oldSignal.share();
         if (signal.round().isOpenUnlike(oldSignal.round())) {
             prepare();
+        } else if (!signal.round().open()) {
+            carriedDemandsWh = SlotValues.ZEROS;
         }
         affectedSlots.set(curvesChanged ? 0 : firstNewSlot, horizon.getSlotCount());
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
@@ -250,8 +285,8 @@ public final class FeederSlices {
     /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */
     private boolean applyResult(int slot, SliceSignal oldSignal) {
         long epochSlot = horizon.toEpochSlot(slot);
-        SupplySlice before = SupplySlice.of(curves, epochSlot, oldSignal, 0);
-        SupplySlice after = SupplySlice.of(curves, epochSlot, signal, 0);
+        SupplySlice before = SupplySlice.of(curves, epochSlot, oldSignal);
+        SupplySlice after = SupplySlice.of(curves, epochSlot, signal);
         long transferWh = after.transferredWh() - before.transferredWh();
         if (transferWh != 0 || after.share() != before.share() || after.levelWh() != before.levelWh()) {
             changedSlots.set(slot);
@@ -259,7 +294,11 @@ public final class FeederSlices {
         if (!oldSignal.round().isPreparing(epochSlot) || !oldSignal.round().isOpenUnlike(signal.round())) {
             return false;
         }
-        boolean granted = awaitedSlots.get(slot) && (transferWh != 0 || listener.isFillWaiting(slot));
+        reliefLoads.commitTransfer(epochSlot);
+        listener.onRoundEnded(slot);
+        reportDue |= link.getSliceReport().repairCounts().get(epochSlot) != 0;
+        boolean granted = awaitedSlots.get(slot)
+                && (transferWh != 0 || oldSignal.round().isRepairing(epochSlot) || listener.isFillWaiting(slot));
         // Another round would take granted depth back before an order can use it.
         changedSlots.set(slot, !granted && changedSlots.get(slot));
         if (!granted && awaitedSlots.get(slot)) {
@@ -275,26 +314,40 @@ public final class FeederSlices {
         BalancingRound round = signal.round();
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] preparedWh = new long[horizon.getSlotCount()];
-        long[] remainingDemandsWh = new long[horizon.getSlotCount()];
-        demandsWh.addTo(remainingDemandsWh, firstEpochSlot);
+        long[] unmetDemandsWh = new long[horizon.getSlotCount()];
+        demandsWh.addTo(unmetDemandsWh, firstEpochSlot);
         for (int slot = 0; slot < preparedWh.length; slot++) {
-            if (round.isPreparing(firstEpochSlot + slot)) {
-                if (hasEdges(slot)) {
-                    SupplySlice slice = SupplySlice.of(curves, firstEpochSlot + slot, signal, 0);
-                    preparedWh[slot] = slice.computeBalancingTransferWh(getNetWh(slot), remainingDemandsWh[slot]);
+            long epochSlot = firstEpochSlot + slot;
+            if (round.isPreparing(epochSlot)) {
+                long demandWh = (demandsWh.get(epochSlot) != 0 ? demandsWh : carriedDemandsWh).get(epochSlot);
+                unmetDemandsWh[slot] = 0;
+                if (round.isRepairing(epochSlot)) {
+                    reliefLoads.prepareTransfer(epochSlot);
                 }
-                if (round.isSuspended(firstEpochSlot + slot)) {
+                if (hasEdges(slot)) {
+                    SupplySlice slice = SupplySlice.of(curves, epochSlot, signal);
+                    preparedWh[slot] = slice.computeBalancingTransferWh(
+                            getBalancedWh(slot), round.isRepairing(epochSlot) ? 0 : demandWh);
+                    unmetDemandsWh[slot] = slice.computeOvershootWh(getBalancedWh(slot) - preparedWh[slot] + demandWh);
+                }
+                if (round.isSuspended(epochSlot)) {
                     rescaledSlots.clear(slot);
                 } else if (!rescaledSlots.get(slot)) {
                     suspendedSlots.clear(slot);
                 }
-                awaitedSlots.set(slot, remainingDemandsWh[slot] != 0);
-                remainingDemandsWh[slot] = 0;
+                awaitedSlots.set(slot, demandWh != 0);
                 requestedSlots.clear(slot);
             }
         }
-        demandsWh = SlotValues.copyOf(firstEpochSlot, remainingDemandsWh);
-        sendReport(round.id(), SlotValues.copyOf(firstEpochSlot, preparedWh));
+        carriedDemandsWh = collectValues(
+                slot -> round.isPreparing(firstEpochSlot + slot) && demandsWh.get(firstEpochSlot + slot) != 0
+                        ? unmetDemandsWh[slot]
+                        : 0);
+        demandsWh = collectValues(slot -> round.isPreparing(firstEpochSlot + slot) ? 0 : unmetDemandsWh[slot]);
+        sendReport(
+                round.id(),
+                SlotValues.copyOf(firstEpochSlot, preparedWh),
+                SlotValues.copyOf(firstEpochSlot, unmetDemandsWh));
     }
 
     /** Sets the slot's prices and flat limits, and requests a round if the slot needs one. */
@@ -346,6 +399,7 @@ public final class FeederSlices {
 
     /** Requests a round for each slot that its last one left unbalanced, such as after a lost message. */
     public void review() {
+        closeRelief();
         for (int slot = 0; slot < horizon.getSlotCount() && !boundary.isRoot(); slot++) {
             if (hasEdges(slot) && !getSlice(slot).isBalanced(getNetWh(slot))) {
                 changedSlots.set(slot);
@@ -360,15 +414,15 @@ public final class FeederSlices {
 
     public void report() {
         if (isReportDue()) {
-            sendReport(0, SlotValues.ZEROS);
+            sendReport(0, SlotValues.ZEROS, demandsWh);
         }
     }
 
-    private void sendReport(long preparedRoundId, SlotValues preparedWh) {
+    private void sendReport(long preparedRoundId, SlotValues preparedWh, SlotValues reportedDemandsWh) {
         reportDue = false;
         long firstEpochSlot = horizon.toEpochSlot(0);
         SlotValues importsWh =
-                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getNetWh(slot) : 0);
+                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getBalancedWh(slot) : 0);
         link.setSliceReport(new SliceReport(
                 Math.max(1, boundary.getRatingWatts()),
                 signal.share(),
@@ -377,12 +431,22 @@ public final class FeederSlices {
                 preparedRoundId,
                 preparedWh,
                 importsWh,
-                demandsWh,
+                reportedDemandsWh,
                 collectFlags(requestedSlots),
                 SlotValues.ZEROS,
                 importsWh,
                 collectFlags(rescaledSlots),
+                collectValues(slot -> needsRepair(slot) ? 1 : 0),
                 signal.share()));
+    }
+
+    /** A repairing round with an outdated level leaves part of a load beyond the tranche, so its replies request another. */
+    private boolean needsRepair(int slot) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        return hasEdges(slot)
+                && (signal.round().isRepairing(epochSlot)
+                        ? SupplySlice.of(curves, epochSlot, signal).computeOvershootWh(getBalancedWh(slot)) != 0
+                        : reliefLoads.hasClosedTrades(epochSlot));
     }
 
     private SlotValues collectFlags(BitSet slots) {
@@ -398,6 +462,7 @@ public final class FeederSlices {
     public void closeSlot() {
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
+        reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
     }
 
@@ -418,6 +483,8 @@ public final class FeederSlices {
         if (codec.getVersion() > 2) {
             codec.transferBits(suspendedSlots);
             reportedWh = codec.transfer(reportedWh);
+            carriedDemandsWh = carriedDemandsWh.transfer(codec);
+            reliefLoads.transfer(codec);
         } else {
             Arrays.setAll(reportedWh, this::getNetWh);
         }

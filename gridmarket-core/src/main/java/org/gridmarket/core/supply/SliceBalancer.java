@@ -235,6 +235,7 @@ public final class SliceBalancer {
                 sumRepublishedCounts(),
                 sumKnownImports(),
                 sumSuspendedCounts(),
+                sumReachable(SliceReport::repairCounts),
                 signal.share());
     }
 
@@ -295,21 +296,28 @@ public final class SliceBalancer {
                 && (feedersChanged
                         || round.isSuspended(epochSlot)
                         || suspendedSlots.get(epochSlot) != 0
+                        || isRepairIncomplete(report, epochSlot)
                         || hasMissedTranche(report, epochSlot)));
         SlotValues requestedSlots = collectFlags(epochSlot -> urgentSlots.get(epochSlot) != 0
-                || (canBalance(report, epochSlot) && report.requestCounts().get(epochSlot) > 0));
+                || (canBalance(report, epochSlot)
+                        && report.requestCounts().get(epochSlot)
+                                        + report.repairCounts().get(epochSlot)
+                                > 0));
         boolean requested = !requestedSlots.equals(SlotValues.ZEROS);
         // Only requests stay in the reports, so only they can wait for the budget.
         reportDue = requested && urgentSlots.equals(SlotValues.ZEROS) && !budget.allowsRound();
         boolean open = requested && !reportDue;
-        SlotValues includedSlots = open ? requestedSlots : SlotValues.ZEROS;
 
+        long[] includedSlots = new long[horizon.getSlotCount()];
         long[] levelsWh = new long[horizon.getSlotCount()];
         long[] importsWh = new long[horizon.getSlotCount()];
         for (int slot = 0; slot < levelsWh.length; slot++) {
             long epochSlot = firstEpochSlot + slot;
-            boolean included = includedSlots.get(epochSlot) != 0;
-            levelsWh[slot] = included ? computeLevelWh(report, epochSlot) : round.getLevelWh(epochSlot);
+            boolean included = open && requestedSlots.get(epochSlot) != 0;
+            boolean repairing = needsRepair(report, epochSlot);
+            includedSlots[slot] = !included ? 0 : repairing ? BalancingRound.REPAIRING : 1;
+            long demandWh = repairing ? 0 : report.demandsWh().get(epochSlot);
+            levelsWh[slot] = included ? computeLevelWh(report, epochSlot, demandWh) : round.getLevelWh(epochSlot);
             importsWh[slot] = (included || round.isPreparing(epochSlot) ? report.knownImportsWh() : round.importsWh())
                     .get(epochSlot);
         }
@@ -322,7 +330,7 @@ public final class SliceBalancer {
                         ? Math.max(round.id() + 1, horizon.getClock().getRealMillis())
                         : round.id(),
                 open,
-                includedSlots,
+                SlotValues.copyOf(firstEpochSlot, includedSlots),
                 SlotValues.copyOf(firstEpochSlot, levelsWh),
                 collectFlags(epochSlot -> staysRepublished(report, epochSlot)),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
@@ -337,6 +345,26 @@ public final class SliceBalancer {
 
     private boolean canBalance(SliceReport report, long epochSlot) {
         return report.reachableShare() > 0 && curves.countTranches(epochSlot) > 1;
+    }
+
+    /** Continual relief takes only every second round from the demand. */
+    private boolean needsRepair(SliceReport report, long epochSlot) {
+        BalancingRound round = signal.round();
+        return round.isSuspended(epochSlot)
+                || (report.repairCounts().get(epochSlot) > 0 && !round.isRepairing(epochSlot))
+                || isRepairIncomplete(report, epochSlot);
+    }
+
+    /** Prepared transfers that do not cancel out are committed only in part. */
+    private boolean isRepairIncomplete(SliceReport report, long epochSlot) {
+        return signal.round().isRepairing(epochSlot)
+                && report.repairCounts().get(epochSlot) > 0
+                && Math.abs(report.preparedWh().get(epochSlot)) > computeRoundingWh(report);
+    }
+
+    /** Rounding can leave each feeder 2 Wh short of its exact part of a tranche. */
+    private static long computeRoundingWh(SliceReport report) {
+        return 2L * report.reachableCount();
     }
 
     /** Any report can suspend a slot. Only the replies to a round that began during the suspension can end it. */
@@ -362,16 +390,24 @@ public final class SliceBalancer {
                 && link.getCurves()
                                 .findTranche(
                                         epochSlot, WHOLE_SHARE, signal.round().getLevelWh(epochSlot))
-                        != link.getCurves().findTranche(epochSlot, WHOLE_SHARE, computeLevelWh(report, epochSlot));
+                        != link.getCurves()
+                                .findTranche(
+                                        epochSlot,
+                                        WHOLE_SHARE,
+                                        computeLevelWh(
+                                                report,
+                                                epochSlot,
+                                                report.demandsWh().get(epochSlot)));
     }
 
     /** Returns the load of the reachable feeders, scaled to the whole tree, plus the demand that fits in its tranche. */
-    private int computeLevelWh(SliceReport report, long epochSlot) {
+    private int computeLevelWh(SliceReport report, long epochSlot, long reachableDemandWh) {
         long loadWh = scaleToWholeTree(report.importsWh().get(epochSlot), report);
-        // Rounding can leave each feeder 2 Wh short of its exact part of a tranche.
-        int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, loadWh + 2L * report.reachableCount());
+        long roundingWh = computeRoundingWh(report);
+        long demandWh = scaleToWholeTree(reachableDemandWh, report);
+        int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, loadWh + (demandWh < 0 ? -roundingWh : roundingWh));
         return IntegerMath.saturate(IntegerMath.clamp(
-                loadWh + scaleToWholeTree(report.demandsWh().get(epochSlot), report),
+                loadWh + demandWh,
                 curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, tranche),
                 curves.getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche) - 1));
     }

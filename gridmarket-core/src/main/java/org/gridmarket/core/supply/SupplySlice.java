@@ -9,25 +9,46 @@ import org.gridmarket.core.allowance.SupplyCurves;
 /**
  * One slot of a feeder's slice, as a function of the feeder's net import. The slot must have supply.
  *
- * @param preparedWh the transfer that an open round may commit in whole, in part or not at all
+ * @param minPendingWh the lowest transfer that an open round or a relief trade may still add to {@code transferredWh}, at most 0
+ * @param maxPendingWh the highest such transfer, at least 0
  */
-record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transferredWh, long preparedWh, int levelWh) {
+record SupplySlice(
+        SupplyCurves curves,
+        long epochSlot,
+        int share,
+        long transferredWh,
+        long minPendingWh,
+        long maxPendingWh,
+        int levelWh) {
     /** Less depth than this is not worth a round. */
     private static final int MIN_SHARED_DEPTH_WH = 16;
 
-    static SupplySlice of(SupplyCurves curves, long epochSlot, SliceSignal signal, long preparedWh) {
+    static SupplySlice of(SupplyCurves curves, long epochSlot, SliceSignal signal) {
         return new SupplySlice(
                 curves,
                 epochSlot,
                 signal.share(),
                 signal.transferredWh().get(epochSlot),
-                preparedWh,
+                0,
+                0,
                 signal.round().getLevelWh(epochSlot));
     }
 
-    /** Returns the transferred load after the result of the open round that is worst for a trade in that direction. */
+    /** Returns this slice with a further pending transfer: any part of {@code firstWh}, or else of {@code secondWh}. */
+    SupplySlice withPendingTransfer(long firstWh, long secondWh) {
+        return new SupplySlice(
+                curves,
+                epochSlot,
+                share,
+                transferredWh,
+                minPendingWh + Math.min(0, Math.min(firstWh, secondWh)),
+                maxPendingWh + Math.max(0, Math.max(firstWh, secondWh)),
+                levelWh);
+    }
+
+    /** Returns the transferred load after the pending transfer that is worst for a trade in that direction. */
     private long getWorstTransferredWh(boolean importing) {
-        return transferredWh + (importing ? Math.min(0, preparedWh) : Math.max(0, preparedWh));
+        return transferredWh + (importing ? minPendingWh : maxPendingWh);
     }
 
     /** Returns the tranche of the next Wh that is imported or exported at {@code netWh}. */
@@ -71,6 +92,13 @@ record SupplySlice(SupplyCurves curves, long epochSlot, int share, long transfer
 
     boolean isBalanced(long netWh) {
         return netWh >= computeRequestThresholdWh(false) && netWh <= computeRequestThresholdWh(true);
+    }
+
+    /** Returns by how much the load at {@code netWh} lies above the level's tranche, or below it if negative. */
+    long computeOvershootWh(long netWh) {
+        int tranche = findLevelTranche();
+        long loadWh = netWh - transferredWh;
+        return loadWh - IntegerMath.clamp(loadWh, getLoadEdgeWh(tranche, false), getLoadEdgeWh(tranche, true));
     }
 
     /**

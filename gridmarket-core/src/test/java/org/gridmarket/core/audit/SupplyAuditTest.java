@@ -3,7 +3,9 @@ package org.gridmarket.core.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
@@ -11,6 +13,7 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,7 +62,7 @@ class SupplyAuditTest {
     @CsvSource({"1, 0", "0.991, 0", "1.009, 0", "0.989, 1", "1.011, 1"})
     void allowsOnePercentInEitherDirection(double paidShare, int expectedViolationCount) {
         assertThat(settleAndCheck((long) (COST * paidShare))).isOne();
-        assertThat(violations.getTotalCount()).isEqualTo(expectedViolationCount);
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
     }
 
     @ParameterizedTest
@@ -68,7 +71,7 @@ class SupplyAuditTest {
         rootShard.acceptUnbalancedSlot("gsp", SLOT_MILLIS);
         settleAndCheck((long) (COST * paidShare));
 
-        assertThat(violations.getTotalCount()).isEqualTo(expectedViolationCount);
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
     }
 
     @Test
@@ -78,21 +81,98 @@ class SupplyAuditTest {
         setBaseLoad(0, TRADE_MILLIS + 1);
         settleAndCheck(25_000_000);
 
-        assertThat(violations.listExamples())
+        assertThat(violations.listExamples(Check.SUPPLY_COST))
                 .singleElement()
                 .asString()
                 .contains("paid GBP 0.25 for a cost of GBP 1.13");
     }
 
-    @Test
-    void skipsASlotWithANewPublication() {
-        publishSupply(6000);
-        assertThat(settleAndCheck(0)).isZero();
+    @ParameterizedTest
+    @CsvSource({
+        "1000, 10000000, 0",
+        "1000, 30000000, 0",
+        "1000, 5000000, 1",
+        "120000, 10000000, 0",
+        "120000, 30000000, 1"
+    })
+    void pricesATradeOnThePublicationsOfItsTime(long delayMillis, long paidAmount, int expectedViolationCount) {
+        long changeMillis = TRADE_MILLIS + 600_000;
+        List<Tranche> tranches = List.of(new Tranche(5000, 8000), new Tranche(10_000, 392_000));
+        rootShard.apply(
+                new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + delayMillis);
+
+        assertThat(settleAndCheck(COST + paidAmount)).isOne();
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"137500000, 0", "112500000, 0", "110000000, 1", "140000000, 1"})
+    void pricesATradeBetweenTheBaseLoadsOfItsTime(long paidAmount, int expectedViolationCount) {
+        setBaseLoad(0, TRADE_MILLIS - 1);
+
+        assertThat(settleAndCheck(paidAmount)).isOne();
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
     }
 
     @Test
-    void skipsASlotWithANewBaseLoad() {
-        setBaseLoad(0, TRADE_MILLIS + 1);
-        assertThat(settleAndCheck(0)).isZero();
+    void pricesAHalfHourWithoutAForecastAtTheHighestLoad() {
+        long gapMillis = SLOT_MILLIS + 2 * BaseLoad.PERIOD_MILLIS;
+        List<Tranche> tranches = List.of(new Tranche(5000, 3000), new Tranche(30_000, 397_000));
+        rootShard.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(gapMillis, tranches))), 0);
+        feederShard.addImport("feeder", gapMillis, 5000, TRADE_MILLIS);
+        feederShard.accept(new SettlementRow(gapMillis, "feeder", new Money(COST, 0, COST, 0)));
+
+        assertThat(settleAndCheck(COST)).isEqualTo(2);
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 0, 0",
+        "-1000000, 0, 0, 1",
+        "0, -1000000, 0, 1",
+        "-1000000, 1000000, 0, 0",
+        "-1000000, 0, 5000000, 1",
+        "0, 0, -5000000, 0"
+    })
+    void devicesMustPayTheCostInEachSlotThatAFeederJoins(
+            long networkRent, long supplySpread, long releaseMargin, int expectedViolationCount) {
+        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS);
+        long rent = networkRent + supplySpread + releaseMargin;
+        feederShard.accept(
+                new SettlementRow(SLOT_MILLIS, "feeder", new Money(rent, 0, 0, rent, releaseMargin, supplySpread)));
+        settleAndCheck(COST);
+
+        assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 0"})
+    void supersededPublicationAndUnfundedReliefAreValidOnlyWhileAMarketIsCutOff(
+            boolean cutOff, int expectedViolationCount) {
+        TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
+                .assignShards(4)
+                .build();
+        if (cutOff) {
+            grid.getNetwork().isolateMarket("left");
+        }
+        long changeMillis = TRADE_MILLIS + 120_000;
+        for (int tick = 0; tick < 1600; tick++) {
+            grid.advanceClocks(MarketShard.TICK_MILLIS, 0);
+            grid.runTicks(1);
+            feederShard.acceptTick(grid.getQueries("left"));
+        }
+        List<Tranche> tranches = List.of(new Tranche(100_000, 400_000));
+        rootShard.apply(
+                new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000);
+        feederShard.addRelief(
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0), changeMillis);
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
+        settleAndCheck(COST + 30_000_000);
+
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
+        assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(expectedViolationCount);
     }
 }

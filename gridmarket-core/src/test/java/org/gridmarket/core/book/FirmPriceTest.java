@@ -20,6 +20,7 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,25 @@ class FirmPriceTest {
         assertThat(grid.amend("a", order.withLimitPrice(ENERGY_PRICE)).filledWh())
                 .isEqualTo(5000);
         assertThat(grid.getFlowWatts("feeder", 2)).isZero();
+    }
+
+    @Test
+    void fillBeyondATighterLimitPriceTakesNoMorePowerWhileItsReleaseWaits() {
+        TestGrid tight = new GridBuilder()
+                .addNode("feeder", null, 20_000, 1000)
+                .addDevices("feeder", "a", "b")
+                .build();
+        tight.place("a", buy(4000));
+        tight.place("b", sell(4000));
+        tight.setPrice("feeder", 1, ENERGY_PRICE / 2);
+        tight.runPriceRounds();
+        tight.amend("a", buy(5000).withLimitPrice(ENERGY_PRICE / 2));
+        tight.runTicks(400);
+
+        // The seller relies on 7 kW of the old fill. The amendment releases the rest, and buys 1.5 kWh at the new
+        // price.
+        assertThat(tight.listEvents("a")).hasSize(2);
+        assertThat(tight.getLastEvent("a").filledWh()).isEqualTo(4999);
     }
 
     @ParameterizedTest

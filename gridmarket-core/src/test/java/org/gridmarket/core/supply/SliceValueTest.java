@@ -8,6 +8,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import java.util.List;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -139,6 +140,52 @@ class SliceValueTest {
         buildSuppliedTree(4, 8000);
         grid.place("a", buy(3500));
         grid.runPriceRounds();
+
+        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void releaseInPartsAcrossAnEdgeIsRefundedWhatWasPaid(int shardCount) {
+        buildSuppliedTree(shardCount, 1000);
+        grid.place("a", buy(300));
+        grid.runPriceRounds();
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(0, 600),
+                new Tranche(LOW_PRICE, 4000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+        grid.place("c", buy(4000));
+        grid.runTicks(200);
+        grid.cancel("c");
+        grid.runTicks(200);
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+        assertThat(grid.listEvents("c").stream()
+                        .mapToLong(RecordedEvent::sumAmounts)
+                        .sum())
+                .isBetween(0L, 4L * HIGH_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a round moves at most the feeder's share of a tranche, and the order cannot fill in smaller parts")
+    void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
+        buildTree(1);
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(0, 0),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+        grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0, 7000));
+        grid.place("ev", buy(3500));
+        grid.runTicks(200);
 
         assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
     }

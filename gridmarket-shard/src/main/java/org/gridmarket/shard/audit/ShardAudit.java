@@ -206,6 +206,7 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onPosting(Posting posting) {
         money.accept(posting);
+        supply.accept(posting);
     }
 
     @Override
@@ -219,6 +220,9 @@ final class ShardAudit implements StoredShard.Visitor {
         entry.getMessageBatchesList()
                 .forEach(batch ->
                         step.sourceIndexesByShardId.merge(batch.getSourceShardId(), batch.getSourceIndex(), Math::max));
+        if (entry.getTick()) {
+            supply.acceptTick(view.queries());
+        }
         if (entry.getTick() && !changedMarketIds.isEmpty()) {
             for (MarketOverview market : view.queries().listMarkets()) {
                 if (!market.changeStatus().isPending()

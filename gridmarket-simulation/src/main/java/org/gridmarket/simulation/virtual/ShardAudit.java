@@ -50,6 +50,7 @@ final class ShardAudit {
 
     void addPosting(Posting posting) {
         money.accept(posting);
+        supply.accept(posting);
     }
 
     void addSettlement(SettlementRow row) {
@@ -62,7 +63,12 @@ final class ShardAudit {
         flows.checkCommit();
     }
 
-    void markEffectiveLimits(ShardQueries queries) {
+    void addTick(ShardQueries queries) {
+        supply.acceptTick(queries);
+        markEffectiveLimits(queries);
+    }
+
+    private void markEffectiveLimits(ShardQueries queries) {
         for (String marketId : List.copyOf(pendingMarketIds)) {
             if (!requireNonNull(queries.findMarket(marketId))
                     .overview()

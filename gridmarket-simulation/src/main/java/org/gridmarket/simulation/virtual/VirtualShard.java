@@ -123,7 +123,7 @@ final class VirtualShard {
         tickedUntilMillis = tickMillis;
         if (audit != null) {
             audit.checkCommit();
-            audit.markEffectiveLimits(markets.getQueries());
+            audit.addTick(markets.getQueries());
         }
     }
 

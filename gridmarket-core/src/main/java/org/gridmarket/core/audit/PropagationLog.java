@@ -1,0 +1,89 @@
+package org.gridmarket.core.audit;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.view.MarketOverview;
+
+/**
+ * Samples of whether one shard's markets are <i>synchronized</i>: connected, and without a pending change. They bound the market
+ * time in which a change of supply or base load reaches the shard, at any clock speed.
+ */
+final class PropagationLog {
+    private static final int TICKS_PER_SAMPLE = 2000 / MarketShard.TICK_MILLIS;
+
+    /** This many samples span more real time than a market needs to notice a lost link, and than a relief lease. */
+    private static final int SAMPLES_PER_PROPAGATION = 5;
+
+    private final LongArrayList sampleMillis = new LongArrayList();
+    private final BitSet unsynchronizedSamples = new BitSet();
+    private long tickCount;
+
+    /** Counts a tick, and returns whether it is due for a sample. */
+    boolean countTick() {
+        return tickCount++ % TICKS_PER_SAMPLE == 0;
+    }
+
+    void addSample(long marketMillis, List<MarketOverview> markets) {
+        if (markets.stream().anyMatch(PropagationLog::isUnsynchronized)) {
+            unsynchronizedSamples.set(sampleMillis.size());
+        }
+        sampleMillis.add(marketMillis);
+    }
+
+    private static boolean isUnsynchronized(MarketOverview market) {
+        return market.cutOff()
+                || market.changeStatus().isPending()
+                || !market.changeStatus().unreachableChildIds().isEmpty();
+    }
+
+    boolean isEmpty() {
+        return sampleMillis.isEmpty();
+    }
+
+    /** Returns the market time by which the shard has exchanged what was due at {@code millis}, or {@link Long#MAX_VALUE}. */
+    long findSynchronizedMillis(long millis) {
+        int index = findSampleAfter(millis);
+        for (int next = unsynchronizedSamples.nextSetBit(index);
+                next >= 0 && next < index + SAMPLES_PER_PROPAGATION;
+                next = unsynchronizedSamples.nextSetBit(index)) {
+            index = next + 1;
+        }
+        return getSampleMillis(index + SAMPLES_PER_PROPAGATION - 1);
+    }
+
+    /** Returns whether a market was cut off or had a pending change from {@code fromMillis} until soon after {@code toMillis}. */
+    boolean hasUnsynchronizedSample(long fromMillis, long toMillis) {
+        int next = unsynchronizedSamples.nextSetBit(findSampleAfter(fromMillis));
+        return next >= 0 && next < findSampleAfter(toMillis) + SAMPLES_PER_PROPAGATION;
+    }
+
+    /** Returns the market time that the shard had at least 2 s of real time before {@code millis}, which exceeds any clock skew. */
+    long findEarlierMillis(long millis) {
+        int index = findSampleAfter(millis) - 2;
+        return index < 0 ? 0 : sampleMillis.getLong(index);
+    }
+
+    /** Returns the market time that the shard had at least 8 s of real time after {@code millis}, or {@link Long#MAX_VALUE}. */
+    long findLaterMillis(long millis) {
+        return getSampleMillis(findSampleAfter(millis) + SAMPLES_PER_PROPAGATION - 1);
+    }
+
+    private long getSampleMillis(int index) {
+        return index < sampleMillis.size() ? sampleMillis.getLong(index) : Long.MAX_VALUE;
+    }
+
+    private int findSampleAfter(long millis) {
+        int low = 0;
+        for (int high = sampleMillis.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (sampleMillis.getLong(middle) > millis) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+}

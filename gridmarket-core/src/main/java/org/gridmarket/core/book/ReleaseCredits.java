@@ -1,0 +1,48 @@
+package org.gridmarket.core.book;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * By order and slot, the release margin of the executed parts of a release that waits for depth. The later parts are worth less, and
+ * get that margin back, so the parts together are priced as one release.
+ */
+final class ReleaseCredits {
+    private final NavigableMap<Long, Long> creditsByKey = new TreeMap<>();
+
+    private static long toKey(int order, long epochSlot) {
+        return (long) order << Integer.SIZE | epochSlot;
+    }
+
+    void openAccount(int order, long epochSlot) {
+        creditsByKey.putIfAbsent(toKey(order, epochSlot), 0L);
+    }
+
+    long getCredit(int order, long epochSlot) {
+        return creditsByKey.isEmpty() ? 0 : creditsByKey.getOrDefault(toKey(order, epochSlot), 0L);
+    }
+
+    /** Does nothing without an open account. */
+    void addMargin(int order, long epochSlot, long margin) {
+        if (!creditsByKey.isEmpty()) {
+            creditsByKey.computeIfPresent(toKey(order, epochSlot), (key, credit) -> credit + margin);
+        }
+    }
+
+    void closeAccounts(int order) {
+        if (!creditsByKey.isEmpty()) {
+            creditsByKey.subMap(toKey(order, 0), toKey(order + 1, 0)).clear();
+        }
+    }
+
+    void closeSlot(long epochSlot) {
+        creditsByKey.keySet().removeIf(key -> key.intValue() <= epochSlot);
+    }
+
+    void transfer(Codec codec) {
+        if (codec.getVersion() > 2) {
+            codec.transferMap(creditsByKey, 0L, credit -> codec.transfer((long) credit));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# The supplier was overpaid, and homes paid a dearer tranche
+
+- **Found by** an independent test of money and quotes, and the project's records.
+- **Symptom.** A fill in a slot's last tick paid the supplier £15.75 for a cost of £1.50. Republications and partitions did the same.
+- **Cause.** The supplier was paid on the feeder's slice, and only a later round moved the excess to the supply spread.
+- **Fix.** `SupplierPayment` values each trade on the root's whole curve, from the last announced import, and rounds correct it. An order pays
+  a limited spread to fill at its command, and otherwise waits while rounds bring depth.
+- **Later find.** `MoneyPropertiesTest` showed that homes together paid less than the merit-order cost in 11 of 300 seeds. Relief moved two
+  slices apart at one price, and later trades used that depth. `ReliefLoads` now prices with and without the relief until a repairing round.
+  Suspending only the feeder that left its tranche, and committing out-of-tranche load first, were tried and did not suffice.
+- **Test.** `SliceValueTest` and `MoneyPropertiesTest`, which failed without the fix. In `SupplyDepthTest`, a cut-off fill's excess is now
+  expected in the supply spread instead of at the supplier.
+- **Cost.** A large order can be answered `partial` and complete over several rounds. Each relief trade adds a round.
+- **Open.** These have expected failures in `SliceValueTest`. Two feeders that cross an edge together in a slot's last tick underpay the
+  supplier, and the spread keeps the difference. A fill in the running slot, or one whose minimum power exceeds its share of a tranche, pays
+  the dearer tranche. An order also does so for up to £1 at its command, and on a cut-off feeder.
