@@ -18,7 +18,7 @@ import org.gridmarket.core.state.Codec;
  * @param republishedCounts the number of markets that require the slot in {@link BalancingRound#republishedSlots}
  * @param knownImportsWh the net import by the last report of every feeder, also of those that are cut off
  * @param suspendedCounts the number of markets that require the slot in {@link BalancingRound#suspendedSlots}
- * @param repairCounts the number of feeders that request a {@linkplain BalancingRound#REPAIRING repairing} round
+ * @param repairCounts the number of feeders with unbalanced relief or, in a reply, with a load beyond the level's tranche
  * @param receivedShare the share in the child's latest signal
  */
 public record SliceReport(

@@ -440,13 +440,12 @@ public final class FeederSlices {
                 signal.share()));
     }
 
-    /** A repairing round with an outdated level leaves part of a load beyond the tranche, so its replies request another. */
     private boolean needsRepair(int slot) {
         long epochSlot = horizon.toEpochSlot(slot);
         return hasEdges(slot)
-                && (signal.round().isRepairing(epochSlot)
-                        ? SupplySlice.of(curves, epochSlot, signal).computeOvershootWh(getBalancedWh(slot)) != 0
-                        : reliefLoads.hasClosedTrades(epochSlot));
+                && (reliefLoads.hasClosedTrades(epochSlot)
+                        || (signal.round().isPreparing(epochSlot)
+                                && SupplySlice.of(curves, epochSlot, signal).isBeyondTranche(getBalancedWh(slot))));
     }
 
     private SlotValues collectFlags(BitSet slots) {

@@ -296,13 +296,11 @@ public final class SliceBalancer {
                 && (feedersChanged
                         || round.isSuspended(epochSlot)
                         || suspendedSlots.get(epochSlot) != 0
-                        || isRepairIncomplete(report, epochSlot)
+                        || isRoundIncomplete(report, epochSlot)
                         || hasMissedTranche(report, epochSlot)));
         SlotValues requestedSlots = collectFlags(epochSlot -> urgentSlots.get(epochSlot) != 0
                 || (canBalance(report, epochSlot)
-                        && report.requestCounts().get(epochSlot)
-                                        + report.repairCounts().get(epochSlot)
-                                > 0));
+                        && (report.requestCounts().get(epochSlot) > 0 || needsRepair(report, epochSlot))));
         boolean requested = !requestedSlots.equals(SlotValues.ZEROS);
         // Only requests stay in the reports, so only they can wait for the budget.
         reportDue = requested && urgentSlots.equals(SlotValues.ZEROS) && !budget.allowsRound();
@@ -347,24 +345,25 @@ public final class SliceBalancer {
         return report.reachableShare() > 0 && curves.countTranches(epochSlot) > 1;
     }
 
-    /** Continual relief takes only every second round from the demand. */
     private boolean needsRepair(SliceReport report, long epochSlot) {
         BalancingRound round = signal.round();
         return round.isSuspended(epochSlot)
                 || (report.repairCounts().get(epochSlot) > 0 && !round.isRepairing(epochSlot))
-                || isRepairIncomplete(report, epochSlot);
+                || isRoundIncomplete(report, epochSlot);
     }
 
-    /** Prepared transfers that do not cancel out are committed only in part. */
-    private boolean isRepairIncomplete(SliceReport report, long epochSlot) {
-        return signal.round().isRepairing(epochSlot)
+    /** If the level differed from the load, the round commits only part of the transfers, and may leave loads beyond the tranche. */
+    private boolean isRoundIncomplete(SliceReport report, long epochSlot) {
+        return signal.round().isPreparing(epochSlot)
                 && report.repairCounts().get(epochSlot) > 0
-                && Math.abs(report.preparedWh().get(epochSlot)) > computeRoundingWh(report);
+                && canBalance(report, epochSlot)
+                && Math.abs((long) computeLevelWh(report, epochSlot, 0)
+                                - signal.round().getLevelWh(epochSlot))
+                        > computeRoundingWh(report);
     }
 
-    /** Rounding can leave each feeder 2 Wh short of its exact part of a tranche. */
     private static long computeRoundingWh(SliceReport report) {
-        return 2L * report.reachableCount();
+        return (long) SupplySlice.ROUNDING_WH * report.reachableCount();
     }
 
     /** Any report can suspend a slot. Only the replies to a round that began during the suspension can end it. */

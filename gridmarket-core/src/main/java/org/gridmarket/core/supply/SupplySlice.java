@@ -23,6 +23,9 @@ record SupplySlice(
     /** Less depth than this is not worth a round. */
     private static final int MIN_SHARED_DEPTH_WH = 16;
 
+    /** Rounding can leave each feeder this far short of its exact part of a tranche. */
+    static final int ROUNDING_WH = 2;
+
     static SupplySlice of(SupplyCurves curves, long epochSlot, SliceSignal signal) {
         return new SupplySlice(
                 curves,
@@ -92,6 +95,11 @@ record SupplySlice(
 
     boolean isBalanced(long netWh) {
         return netWh >= computeRequestThresholdWh(false) && netWh <= computeRequestThresholdWh(true);
+    }
+
+    /** Returns whether the load at {@code netWh} lies beyond the level's tranche by more than rounding explains. */
+    boolean isBeyondTranche(long netWh) {
+        return Math.abs(computeOvershootWh(netWh)) > ROUNDING_WH;
     }
 
     /** Returns by how much the load at {@code netWh} lies above the level's tranche, or below it if negative. */

@@ -19,6 +19,9 @@
  * <p>A new curve or share can put the loads into different tranches without any trade. The slot is then <i>suspended</i>: fills
  * and releases wait while one round measures the exact level, and resume when the next round opens with it.
  *
+ * <p>That round is a <i>repairing</i> one: it serves no demand for depth, so that all transfers can be committed. One also follows
+ * relief, which moves two loads apart at one price, and any round that may have left a load beyond the tranche.
+ *
  * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread.
  */
 package org.gridmarket.core.supply;

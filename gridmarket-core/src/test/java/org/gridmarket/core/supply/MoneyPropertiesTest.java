@@ -42,8 +42,8 @@ class MoneyPropertiesTest {
     private static final int SLOT_COUNT = 3;
     private static final int MAX_RELIEF_RENT = 50_000;
 
-    /** 25p, the most that a small order pays above the merit-order cost to fill at its command. */
-    private static final long MAX_COMMAND_SPREAD = 25_000_000;
+    /** A small order pays up to 25p of spread at its command, measured from an announced import that may be outdated. */
+    private static final long MAX_COMMAND_SPREAD = 2 * 25_000_000;
 
     /** 0.1p, the most that a release loses to avoid a wait. */
     private static final long MAX_RELEASE_LOSS = 100_000;
