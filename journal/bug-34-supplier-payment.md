@@ -11,6 +11,7 @@
 - **Test.** `SliceValueTest` and `MoneyPropertiesTest`, which failed without the fix. In `SupplyDepthTest`, a cut-off fill's excess is now
   expected in the supply spread instead of at the supplier.
 - **Cost.** A large order can be answered `partial` and complete over several rounds. Each relief trade adds a round.
+  The slices had paid the supplier correctly where equal feeders crossed an edge together in the last tick, which the new rule does not.
 - **Open.** These have expected failures in `SliceValueTest`. Two feeders that cross an edge together in a slot's last tick underpay the
   supplier, and the spread keeps the difference. A fill in the running slot, or one whose minimum power exceeds its share of a tranche, pays
   the dearer tranche. An order also does so for up to £1 at its command, and on a cut-off feeder.

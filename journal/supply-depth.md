@@ -122,6 +122,8 @@ no mark from a feeder without load.
 
 ## Limits
 
+The files for bugs 17 to 19 and 34 describe later changes to the waits and to the supplier's payment.
+
 A feeder gets at most its share of a tranche's width in one round. A large order on a small feeder therefore needs many rounds in a narrow
 tranche. With a limit price it fills slowly, and without one it times out and pays spread. A subtree that is cut off does not balance itself.
 

@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.PriceBounds.CostRange;
 import org.gridmarket.core.audit.SlotHistory.BaseLoadChange;
@@ -87,8 +88,8 @@ public final class SupplyAudit {
         if (operation instanceof Operation.Configure configure) {
             slotMillis = configure.parameters().getSlotMillis();
         } else if (operation instanceof Operation.AddMarket market) {
-            addMarket(
-                    market.marketId(), market.ancestorIds().stream().findFirst().orElse(market.marketId()));
+            addPath(Stream.concat(market.ancestorIds().stream(), Stream.of(market.marketId()))
+                    .toList());
             unopenedMarketIds.add(market.marketId());
         } else if (operation instanceof Operation.OpenMarket market) {
             unopenedMarketIds.remove(market.marketId());
@@ -119,18 +120,13 @@ public final class SupplyAudit {
         }
     }
 
-    /** Receives the ids from the root to a market that has moved to the shard. */
+    /** Receives the ids from the root to a market of the shard. The shard also reports the rent of that market's ancestors. */
     public void addPath(List<String> pathIds) {
-        addMarket(pathIds.get(pathIds.size() - 1), pathIds.get(0));
+        Tree tree = treesByRootId.computeIfAbsent(pathIds.get(0), id -> new Tree());
+        tree.marketIds.addAll(pathIds);
+        pathIds.forEach(marketId -> treesByMarketId.put(marketId, tree));
     }
 
-    private void addMarket(String marketId, String rootId) {
-        Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
-        tree.marketIds.add(marketId);
-        treesByMarketId.put(marketId, tree);
-    }
-
-    /** An ancestor on another shard has only rent rows here, and gets a tree that is never checked. */
     private Tree getTree(String marketId) {
         return treesByMarketId.computeIfAbsent(marketId, id -> new Tree());
     }

@@ -141,7 +141,7 @@ class SupplyAuditTest {
         rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS);
         long rent = networkRent + supplySpread + releaseMargin;
         feederShard.accept(
-                new SettlementRow(SLOT_MILLIS, "feeder", new Money(rent, 0, 0, rent, releaseMargin, supplySpread)));
+                new SettlementRow(SLOT_MILLIS, "gsp", new Money(rent, 0, 0, rent, releaseMargin, supplySpread)));
         settleAndCheck(COST);
 
         assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(expectedViolationCount);
