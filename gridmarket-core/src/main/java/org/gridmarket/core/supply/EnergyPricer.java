@@ -97,9 +97,13 @@ public final class EnergyPricer {
         return amount;
     }
 
-    /** Does what {@link #trade} does for one side of a relief trade. */
+    /** Does what {@link #trade} does for one side of a relief trade. Its price is not the slice's, so it has no spread. */
     public long tradeRelief(int slot, int importWh) {
-        long amount = trade(slot, importWh, false);
+        long amount = slices.hasEdges(slot)
+                ? slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh)
+                : (long) importWh * boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
+        ledger.postSupply(slot, amount);
+        addNetImport(slot, importWh);
         slices.recordRelief(slot, importWh);
         return amount;
     }
