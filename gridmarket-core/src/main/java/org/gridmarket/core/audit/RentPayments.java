@@ -24,7 +24,7 @@ final class RentPayments {
         long rent = computeRent(posting);
         roundingRent += Math.abs((double) rent) / Math.max(1, Math.abs(posting.energyWh()));
         if (rent < 0) {
-            rentByPeriodMillis.mergeDouble(marketMillis - marketMillis % PERIOD_MILLIS, -rent, Double::sum);
+            rentByPeriodMillis.mergeDouble(marketMillis - marketMillis % PERIOD_MILLIS, (double) -rent, Double::sum);
         }
     }
 

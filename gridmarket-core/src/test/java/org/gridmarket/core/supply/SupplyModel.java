@@ -36,6 +36,6 @@ record SupplyModel(List<Tranche> tranches, long baseWatts) {
     }
 
     long computePriceRange() {
-        return tranches.get(tranches.size() - 1).price() - tranches.get(0).price();
+        return (long) tranches.get(tranches.size() - 1).price() - tranches.get(0).price();
     }
 }
