@@ -15,3 +15,5 @@
 - **Open.** These have expected failures in `SliceValueTest`. Two feeders that cross an edge together in a slot's last tick underpay the
   supplier, and the spread keeps the difference. A fill in the running slot, or one whose minimum power exceeds its share of a tranche, pays
   the dearer tranche. An order also does so for up to £1 at its command, and on a cut-off feeder.
+  Two limit-priced orders on different feeders can also take the last depth of a tranche from each other, so that one fills by 1 Wh in each
+  round. No amount is wrong. Keeping unmet demand for the next round's level did not end that, and stalled releases at an edge.

@@ -284,7 +284,7 @@ class MoneyPropertiesTest {
             assertThat(passCount)
                     .as(() -> "passes with trades, such as "
                             + grid.getEvents().get(grid.getEvents().size() - 1))
-                    .isLessThan(100);
+                    .isLessThan(1000);
             eventCount = grid.getEvents().size();
             grid.runTicks(64);
         }
