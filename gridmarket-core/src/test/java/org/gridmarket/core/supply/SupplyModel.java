@@ -36,6 +36,7 @@ record SupplyModel(List<Tranche> tranches, long baseWatts) {
     }
 
     long computePriceRange() {
-        return (long) tranches.get(tranches.size() - 1).price() - tranches.get(0).price();
+        return (long) tranches.get(tranches.size() - 1).price()
+                - tranches.get(0).price();
     }
 }
