@@ -1,20 +1,19 @@
 package org.gridmarket.core.audit;
 
-import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
-import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
-import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gridmarket.core.settlement.Posting;
 
 /** The rent that queued orders received in one slot, and the part of it that the other side of a relief trade need not have paid. */
 final class RentPayments {
     private static final long PERIOD_MILLIS = 1000;
 
-    private final Long2DoubleMap rentByPeriodMillis = new Long2DoubleOpenHashMap(0);
+    private final Map<Long, BigInteger> rentByPeriodMillis = new HashMap<>();
 
     /** The rent of one Wh of each trade, because each side rounds its own energy. */
-    private double roundingRent;
+    private BigInteger roundingRent = BigInteger.ZERO;
 
     static long computeRent(Posting posting) {
         return posting.deviceAmount() - posting.supplyAmount() - posting.supplySpread();
@@ -22,24 +21,24 @@ final class RentPayments {
 
     void addPosting(Posting posting, long marketMillis) {
         long rent = computeRent(posting);
-        roundingRent += Math.abs((double) rent) / Math.max(1, Math.abs(posting.energyWh()));
+        roundingRent =
+                roundingRent.add(BigInteger.valueOf(Math.abs(rent) / Math.max(1, Math.abs(posting.energyWh())) + 1));
         if (rent < 0) {
-            rentByPeriodMillis.mergeDouble(marketMillis - marketMillis % PERIOD_MILLIS, (double) -rent, Double::sum);
+            rentByPeriodMillis.merge(
+                    marketMillis - marketMillis % PERIOD_MILLIS, BigInteger.valueOf(-rent), BigInteger::add);
         }
     }
 
     void addAll(RentPayments other) {
-        for (Long2DoubleMap.Entry entry : other.rentByPeriodMillis.long2DoubleEntrySet()) {
-            rentByPeriodMillis.mergeDouble(entry.getLongKey(), entry.getDoubleValue(), Double::sum);
-        }
-        roundingRent += other.roundingRent;
+        other.rentByPeriodMillis.forEach((millis, rent) -> rentByPeriodMillis.merge(millis, rent, BigInteger::add));
+        roundingRent = roundingRent.add(other.roundingRent);
     }
 
     /** The buyer fills after the seller. It misses the start of a running slot, and all of a slot if it is cut off meanwhile. */
     BigInteger computeUnfundedLimit(long startMillis, long endMillis, List<PropagationLog> logs) {
-        double limit = roundingRent;
-        for (Long2DoubleMap.Entry entry : rentByPeriodMillis.long2DoubleEntrySet()) {
-            long saleMillis = entry.getLongKey();
+        BigInteger limit = roundingRent;
+        for (Map.Entry<Long, BigInteger> entry : rentByPeriodMillis.entrySet()) {
+            long saleMillis = entry.getKey();
             long purchaseMillis = logs.stream()
                     .mapToLong(log -> log.hasUnsynchronizedSample(saleMillis, saleMillis + PERIOD_MILLIS)
                             ? endMillis
@@ -47,8 +46,10 @@ final class RentPayments {
                     .reduce(saleMillis, Math::max);
             long deliveryMillis = Math.max(startMillis, saleMillis);
             long missedMillis = Math.max(0, Math.min(endMillis, purchaseMillis) - deliveryMillis);
-            limit += entry.getDoubleValue() * missedMillis / Math.max(1, endMillis - deliveryMillis);
+            limit = limit.add(entry.getValue()
+                    .multiply(BigInteger.valueOf(missedMillis))
+                    .divide(BigInteger.valueOf(Math.max(1, endMillis - deliveryMillis))));
         }
-        return BigDecimal.valueOf(Math.ceil(limit)).toBigInteger();
+        return limit;
     }
 }
