@@ -74,7 +74,7 @@ class ReliefFundingPropertiesTest {
         return rent;
     }
 
-    /** One seed's run. Market time stands still, so no slot ends during a partition. */
+    /** One seed's run. It ends before slot 1, so every delayed purchase still covers its whole slot. */
     private static final class Simulation {
         private final RandomChoices choices;
         private final TestGrid grid;
@@ -99,6 +99,9 @@ class ReliefFundingPropertiesTest {
                         rootBinds && feederId.equals("far") ? "gsp" : "substation",
                         choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000),
                         choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000));
+            }
+            if (choices.drawChance(50)) {
+                builder.useDefaultPolicy();
             }
             grid = builder.set(Parameter.MAX_RELIEF_RENT, MAX_PREMIUM_PRICE)
                     .set(Parameter.HORIZON_HOURS, 3)
@@ -135,6 +138,7 @@ class ReliefFundingPropertiesTest {
                     executeCommand();
                 }
                 injectFault(tick);
+                grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
                 grid.runTicks(1);
             }
             grid.getNetwork().clearFaults();
