@@ -6,10 +6,12 @@ import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
@@ -100,6 +102,9 @@ class ReliefFundingPropertiesTest {
                         choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000),
                         choices.chooseInt(0, 10_000, 20_000, 20_000, 100_000));
             }
+            if (choices.drawChance(30)) {
+                builder.addSetup(new Operation.SetBaseLoad(choices.chooseElement(FEEDER_IDS), drawBaseLoads()));
+            }
             if (choices.drawChance(50)) {
                 builder.useDefaultPolicy();
             }
@@ -109,6 +114,14 @@ class ReliefFundingPropertiesTest {
                     .build();
             FEEDER_IDS.forEach(this::enrolDevices);
             grid.getNetwork().setPolicy(this::chooseDelays);
+        }
+
+        /** The highest loads exceed a limit, which makes its capacity negative. */
+        private List<BaseLoad> drawBaseLoads() {
+            int sign = congestedSide.getDirection().getSign();
+            return IntStream.rangeClosed(0, SLOT_COUNT)
+                    .mapToObj(slot -> new BaseLoad(TestGrid.toSlotMillis(slot), sign * choices.chooseInt(4000, 12_000)))
+                    .toList();
         }
 
         /** Two of the four devices share a home. */
