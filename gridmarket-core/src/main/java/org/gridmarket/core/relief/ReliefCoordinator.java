@@ -49,7 +49,7 @@ public final class ReliefCoordinator {
     private ReliefCall request = ReliefCall.NONE;
 
     private boolean running;
-    /** The real time at which the open round times out or, with none open, from which the next may start. */
+    /** The real time at which the parent's open round times out. */
     private long dueMillis;
 
     /** The congested direction of the latest own round. */
@@ -57,6 +57,9 @@ public final class ReliefCoordinator {
 
     /** A round without a trade is repeated on the same inputs with exponential backoff. */
     private long lastInputHash;
+
+    /** The real time from which such a round may be repeated, or 0 after a trade. */
+    private long retryMillis;
 
     private int retryDelayMillis;
     private int roundCountInTick;
@@ -127,18 +130,20 @@ public final class ReliefCoordinator {
     }
 
     private boolean startNextStep() {
-        boolean due = clock.getRealMillis() >= dueMillis;
         if (boundary.getLink().hasReliefRequest()) {
             startStep(boundary.getLink().getIncomingRelief().call());
         } else if (!isRoundOpen()) {
             List<ReliefQuote> quotes = executor.refreshQuotes();
             // With both directions in one round, an order could count as a seller and as a buyer.
-            List<ReliefLot> lots = selectLots(quotes, direction.getOpposite());
-            boolean switchesDirection = !lots.isEmpty();
-            lots = switchesDirection ? lots : selectLots(quotes, direction);
+            List<ReliefLot> oppositeLots = selectLots(quotes, direction.getOpposite());
+            List<ReliefLot> sameLots = selectLots(quotes, direction);
+            boolean switchesDirection = !oppositeLots.isEmpty();
+            List<ReliefLot> lots = switchesDirection ? oppositeLots : sameLots;
             hasCrossedQuotes = !lots.isEmpty();
-            long inputHash = hashInputs(quotes, lots);
-            boolean repeated = dueMillis != 0 && inputHash == lastInputHash;
+            // Rounds alternate between the directions, so the inputs of both decide whether one is a repeat.
+            long inputHash = hashInputs(quotes, oppositeLots) + hashInputs(quotes, sameLots);
+            boolean repeated = retryMillis != 0 && inputHash == lastInputHash;
+            boolean due = clock.getRealMillis() >= retryMillis;
             if (hasCrossedQuotes && (due || !repeated) && roundCountInTick < MAX_ROUNDS_PER_TICK) {
                 lastInputHash = inputHash;
                 retryDelayMillis =
@@ -149,7 +154,7 @@ public final class ReliefCoordinator {
             } else {
                 publishQuotes(quotes);
             }
-        } else if ((due && !isPrepared()) || isLinkRecovering()) {
+        } else if ((clock.getRealMillis() >= dueMillis && !isPrepared()) || isLinkRecovering()) {
             startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
         }
         return running;
@@ -224,7 +229,7 @@ public final class ReliefCoordinator {
             case ASK, BID, LOCK_ASK, LOCK_BID -> startStep(planner.planNextStep(request, executedLots));
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
-                dueMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
+                retryMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
                 startStep(request.withLots(ReliefStep.CLOSE, List.of()));
             }
             case RECALL, CLOSE -> {}
@@ -254,7 +259,7 @@ public final class ReliefCoordinator {
         }
         Link link = boundary.getLink();
         link.setOutgoingRelief(link.getOutgoingRelief().withCall(request.withLots(request.step(), executedLots)));
-        dueMillis = isRoundOpen() ? clock.getRealMillis() + ROUND_TIMEOUT_MILLIS : 0;
+        dueMillis = clock.getRealMillis() + ROUND_TIMEOUT_MILLIS;
     }
 
     /** Returns the allowance with which other orders could take the capacity that the locked {@code offers} need. */
@@ -288,6 +293,7 @@ public final class ReliefCoordinator {
         hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
         if (codec.getVersion() > 2) {
             planner.transfer(codec);
+            retryMillis = codec.transfer(retryMillis);
         }
     }
 }
