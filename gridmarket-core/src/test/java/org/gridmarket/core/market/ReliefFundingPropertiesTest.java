@@ -118,7 +118,7 @@ class ReliefFundingPropertiesTest {
 
         /** The highest loads exceed a limit, which makes its capacity negative. */
         private List<BaseLoad> drawBaseLoads() {
-            int sign = congestedSide.getDirection().getSign();
+            long sign = congestedSide.getDirection().getSign();
             return IntStream.rangeClosed(0, SLOT_COUNT)
                     .mapToObj(slot -> new BaseLoad(TestGrid.toSlotMillis(slot), sign * choices.chooseInt(4000, 12_000)))
                     .toList();
