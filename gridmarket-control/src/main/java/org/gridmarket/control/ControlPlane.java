@@ -155,6 +155,7 @@ public final class ControlPlane implements AutoCloseable {
         return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
                 .setPaused(isPaused())
                 .setRulesVersion(MarketShard.RULES_VERSION)
+                .setControlRulesVersion(getView().getState().getRulesVersion())
                 .setDiskFreeBytes(disk.freeBytes())
                 .setDiskTotalBytes(disk.totalBytes())
                 .setDiskState(disk.getState())
@@ -204,13 +205,23 @@ public final class ControlPlane implements AutoCloseable {
     }
 
     private void completeUpgradeIfReady(@Nullable ReplicatedLog<?> controlLog) throws InterruptedException {
-        if (getView().isUpgradePending()
-                && controlLog != null
-                && controlLog.isElected()
-                && UpgradeGate.isClusterReady(collectStatus().join())) {
+        if (getView().isUpgradePending() && canCompleteUpgrade(controlLog)) {
             LOGGER.info("Every shard can run rules version {}, so the upgrade completes", MarketShard.RULES_VERSION);
             createProposer().updateStateWithoutPropagationWait(UpgradeGate::completeUpgrade);
         }
+    }
+
+    /** Only the control shard's leader asks every node. Each other node asks one random node of that shard. */
+    private boolean canCompleteUpgrade(@Nullable ReplicatedLog<?> controlLog) {
+        if (controlLog != null && controlLog.isElected()) {
+            ClusterStatus status = collectStatus().join();
+            return UpgradeGate.isClusterReady(status)
+                    || status.getNodesList().stream().anyMatch(UpgradeGate::hasCompletedUpgrade);
+        }
+        return getView().listPeerIds(nodeId).stream()
+                .limit(1)
+                .map(peers::fetchStatus)
+                .anyMatch(UpgradeGate::hasCompletedUpgrade);
     }
 
     private void reconcileParameters() throws InterruptedException {

@@ -47,6 +47,14 @@ final class UpgradeGate {
         });
     }
 
+    /**
+     * Returns whether {@code node} has applied the completing change. The earlier release applies that change without
+     * its rules version, so a node that ran it at the time commits the change again once a peer shows the completion.
+     */
+    static boolean hasCompletedUpgrade(NodeStatus node) {
+        return node.getControlRulesVersion() == MarketShard.RULES_VERSION;
+    }
+
     static ControlChange completeUpgrade(ControlView view) {
         return view.isUpgradePending()
                 ? ControlChanges.startChange(view)

@@ -264,7 +264,16 @@ public final class ShardHost implements AutoCloseable {
                             .flatMap(replica -> listPeerIds(replica).stream())
                             .distinct()
                             .toList());
+            if (listReplicas().stream().anyMatch(ShardHost::isLeadingAlone)) {
+                node.clockExchange().pollSelfIfIsolated();
+            }
         }
+    }
+
+    /** After a forced recovery, the survivor is the only member of its groups. */
+    private static boolean isLeadingAlone(ShardReplica replica) {
+        return replica.findLeader() != null
+                && replica.getLog().getStatus().members().size() == 1;
     }
 
     private List<String> listPeerIds(ShardReplica replica) {

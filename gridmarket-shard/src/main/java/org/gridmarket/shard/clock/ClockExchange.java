@@ -22,6 +22,7 @@ public final class ClockExchange {
     private final TimeSource time;
     private final NodeTransport transport;
     private final Supplier<List<String>> nodeIds;
+    private volatile long lastResponseMillis;
 
     /** Starts to answer the peers' requests. */
     public ClockExchange(MarketClock clock, TimeSource time, NodeTransport transport, Supplier<List<String>> nodeIds) {
@@ -29,6 +30,7 @@ public final class ClockExchange {
         this.time = time;
         this.transport = transport;
         this.nodeIds = nodeIds;
+        lastResponseMillis = time.getMonotonicMillis();
         transport.setRequestHandler(ChannelType.SHARD, (senderId, payload) -> {
             clock.observeRequest(ClockReading.parseFrom(payload));
             return CompletableFuture.completedFuture(clock.createReading().toByteString());
@@ -56,7 +58,15 @@ public final class ClockExchange {
         }
     }
 
+    /** Lets the node confirm its own clock, unless a peer has responded within {@link #TIMEOUT}, or still may. */
+    public void pollSelfIfIsolated() {
+        if (time.getMonotonicMillis() - lastResponseMillis >= TIMEOUT.toMillis()) {
+            pollNodes(List.of(transport.getNodeId()));
+        }
+    }
+
     private void receiveResponse(String peerId, ByteString response, long sentMillis) {
+        lastResponseMillis = time.getMonotonicMillis();
         try {
             clock.observeResponse(peerId, ClockReading.parseFrom(response), time.getMonotonicMillis() - sentMillis);
         } catch (InvalidProtocolBufferException exception) {
