@@ -9,7 +9,9 @@
   not planned ahead, so a client that posts its present limit repeatedly behaves as before. A removal that selects nothing, beside
   a limit with the same remaining period, is refused. The dialog ignores a second click, never reuses a Remove button, and asks
   before it raises a limit. `audit` follows the new rule.
-- **Tests.** `OverlappingLimitsTest`, `LimitScheduleTest` and `LimitDialogTest`. Each fails without the fix.
+- **Corrected on review.** `replace` can cut two limits to one period, and a repeated removal then took both. Such a removal is refused;
+  merging the two would have dropped the higher one. `audit` took the remainder of an unplanned limit for a planned one, and failed a correct run.
+- **Tests.** `InstantLimitsTest`, `OverlappingLimitsTest`, `LimitScheduleTest` and `LimitDialogTest`. Each fails without the fix.
 - **Cost.** Eight bytes per stored limit. Raising or removing a planned limit that has begun needs its start, or `replace`. Older
   snapshots lack the requested start, so a limit that began before the upgrade counts as planned if it starts on a whole
   second. It first counted as unplanned, and an independent test of the upgrade deleted an outage that way.
