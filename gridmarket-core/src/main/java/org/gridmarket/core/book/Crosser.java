@@ -192,6 +192,7 @@ final class Crosser {
             trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
         } else {
             trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), -watts);
+            orders.setDeferred(order, false);
             releaser.retryAll();
         }
         trader.commitAndEmitChanges(order, watts > 0 ? EventType.FILLED : EventType.RELEASED);

@@ -186,9 +186,12 @@ final class Matcher {
         long spread = spreadBudget < 0 ? 0 : Math.max(0, book.maker.computeSpread(row, energyWh));
         boolean paysSpread = spread <= spreadBudget;
         spreadBudget -= paysSpread ? spread : 0;
-        // In the running slot, a wait would lose energy.
+        // In the running slot, a wait would lose energy. But without a share, the slots' costs do not show which is
+        // cheapest.
         long excessWh = book.depthWait.deferExcess(
-                row, energyWh, !paysSpread && !evaluator.namesQuote() && segments.getSlot() > 0);
+                row,
+                energyWh,
+                !paysSpread && !evaluator.namesQuote() && (segments.getSlot() > 0 || !book.slices.hasShare()));
         return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
     }
 

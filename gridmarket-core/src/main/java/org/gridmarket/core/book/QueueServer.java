@@ -34,9 +34,13 @@ final class QueueServer {
         }
         for (int order = 0; order < orders.getRowCount() && orders.getReleasePendingCount() > 0; order++) {
             if (orders.isReleasePending(order)) {
+                long filledWh = orders.getFilledWh(order);
                 trader.begin(order);
                 releaser.releaseExcess(order);
                 trader.commitAndEmitChanges(order, EventType.RELEASED);
+                if (orders.getFilledWh(order) < filledWh) {
+                    orders.setDeferred(order, false);
+                }
                 book.markWindowImproved(order, ScanPriority.ROUTINE);
                 closer.closeIfReleased(order);
             }

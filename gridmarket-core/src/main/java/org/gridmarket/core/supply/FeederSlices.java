@@ -114,7 +114,12 @@ public final class FeederSlices {
      * without a share, whose slice has no depth to sell.
      */
     public boolean isSuspended(int slot) {
-        return suspendedSlots.get(slot) && signal.share() > 0 && boundary.canReachRoot();
+        return suspendedSlots.get(slot) && hasShare() && boundary.canReachRoot();
+    }
+
+    /** Returns whether the feeder has a share of the supply, which a new one gets from its first round. */
+    public boolean hasShare() {
+        return signal.share() > 0;
     }
 
     long getNetWh(int slot) {
