@@ -48,8 +48,11 @@ public final class Summary {
     /** The flow, at most 0, to which the subtree can curtail without cutting the opposite fills that give relief. */
     public static final int LOWEST_FLOOR = REQUIRED_RELIEF + 1;
 
+    /** The least allowance above the floor that the queue can use, or 0. Ahead of the ranked slots, only releases have one. */
+    public static final int MIN_STEP = LOWEST_FLOOR + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = LOWEST_FLOOR + 1;
+    public static final int RELEASED = MIN_STEP + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

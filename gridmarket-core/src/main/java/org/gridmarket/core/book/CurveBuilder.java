@@ -264,6 +264,9 @@ final class CurveBuilder {
                     book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
                 }
                 long watts = matcher.computeRequestedWatts(order, slot);
+                if (watts > 0) {
+                    demand.addStep(slot, matcher.computeMinIncreaseWatts(order, slot));
+                }
                 addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts));
             }
         }
@@ -290,8 +293,12 @@ final class CurveBuilder {
         ReleasePlan plan = book.workspace.releasePlan;
         plan.compute(orders, order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
-            if (schedule.givesRelief(fill)) {
-                demand.addRelease(horizon.getSlot(schedule.getStart(fill)), plan.getReleasedWatts(schedule, fill));
+            int watts = plan.getReleasedWatts(schedule, fill);
+            if (schedule.givesRelief(fill) && watts > 0) {
+                int slot = horizon.getSlot(schedule.getStart(fill));
+                demand.addRelease(slot, watts);
+                // A release stops at the minimum power until the headroom allows all the rest.
+                demand.addStep(slot, schedule.getWatts(fill) == orders.getMinWatts(order) ? watts : 1);
             }
         }
     }
@@ -302,6 +309,7 @@ final class CurveBuilder {
         curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
+        curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));

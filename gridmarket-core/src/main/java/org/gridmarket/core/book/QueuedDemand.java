@@ -17,6 +17,9 @@ final class QueuedDemand {
 
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
 
+    /** By slot, the least power on which a request can start, or 0. */
+    private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+
     /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
     private final IntArrayList rankedRequests = new IntArrayList();
 
@@ -28,6 +31,7 @@ final class QueuedDemand {
             Arrays.fill(watts, 0, slotCount, 0);
         }
         Arrays.fill(releaseWatts, 0, slotCount, 0);
+        Arrays.fill(minStepWatts, 0, slotCount, 0);
         rankedRequests.clear();
     }
 
@@ -57,6 +61,14 @@ final class QueuedDemand {
 
     void addRelease(int slot, long watts) {
         releaseWatts[slot] += watts;
+    }
+
+    void addStep(int slot, int watts) {
+        minStepWatts[slot] = minStepWatts[slot] == 0 ? watts : Math.min(minStepWatts[slot], watts);
+    }
+
+    int getMinStepWatts(int slot) {
+        return minStepWatts[slot];
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {

@@ -47,6 +47,8 @@ final class SummaryWriter {
             } else {
                 TargetPlanner.collectQueues(children, row, sum);
             }
+            long stepWatts = sum.get(Summary.MIN_STEP);
+            sum.add(Summary.MIN_STEP, stepWatts == 0 ? 0 : MinimumSteps.mergeSteps(children, row) - stepWatts);
             sum.writeSummary(boundary.getLink(), row);
         }
     }

@@ -36,6 +36,9 @@ final class TargetPlanner {
             bracketMarginalRank(row, sum, budget);
         }
         Apportionment.interpolate(targets, upperBounds, budget);
+        if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
+            MinimumSteps.reassignShares(children, row, targets);
+        }
         return targets;
     }
 

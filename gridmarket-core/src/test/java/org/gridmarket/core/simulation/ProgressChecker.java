@@ -61,7 +61,6 @@ final class ProgressChecker {
     private static final long MIN_DEADBAND_WATTS = 200;
 
     private final TestGrid grid;
-    private final long strandedWatts;
     private final List<Violation> violations = new ArrayList<>();
 
     /** The end of an overload takes a few ticks to reach the feeders. */
@@ -77,7 +76,6 @@ final class ProgressChecker {
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
-        strandedWatts = sumMinimumWatts();
     }
 
     /** Ticks until all liveness invariants have held for {@link #STABLE_SECONDS}, or throws when the timeout has passed. */
@@ -282,7 +280,10 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
-                            || headroomWatts < MIN_USABLE_WATTS + strandedWatts + sumDeadbandWatts(slot, direction),
+                            || headroomWatts
+                                    < MIN_USABLE_WATTS
+                                            + getMinWatts(device, order.terms())
+                                            + sumDeadbandWatts(slot, direction),
                     () -> computeTradeStepWatts(slot),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
@@ -293,7 +294,7 @@ final class ProgressChecker {
                 device.device().feederId(), slot, order.terms().side().getDirection());
         expectProgress(
                 Invariant.NO_IDLE_HEADROOM,
-                headroomWatts < MIN_USABLE_WATTS + strandedWatts
+                headroomWatts < MIN_USABLE_WATTS + getMinWatts(device.device(), order.terms())
                         || !canUsePower(device, order, slot)
                         || !acceptsEnergyPrice(device.device(), order.terms(), slot),
                 () -> computeTradeStepWatts(slot),
@@ -314,11 +315,9 @@ final class ProgressChecker {
                         .sum();
     }
 
-    /** Returns the headroom that feeders may hold for devices that need more of it to start. */
-    private long sumMinimumWatts() {
-        return grid.listDeviceIds().stream()
-                .mapToLong(id -> grid.getDevice(id).device().minPowerWatts())
-                .sum();
+    private static long getMinWatts(Device device, OrderTerms terms) {
+        long ratingWatts = terms.side() == Side.BUY ? device.maxImportWatts() : device.maxExportWatts();
+        return Math.min(device.minPowerWatts(), Math.min(terms.maxPowerWatts(), ratingWatts));
     }
 
     private int findLastGatedSlot() {
@@ -338,7 +337,7 @@ final class ProgressChecker {
                 ? device.device().maxImportWatts()
                 : device.device().maxExportWatts();
         long bookedWatts = sumBookedWatts(List.of(order), terms.side(), slot);
-        long minWatts = Math.min(device.device().minPowerWatts(), Math.min(terms.maxPowerWatts(), ratingWatts));
+        long minWatts = getMinWatts(device.device(), terms);
         // A fill across the edge of the window waits for its release, so one on top of it needs the whole minimum.
         boolean awaitsRelease = order.schedule().stream()
                 .anyMatch(fill -> toSlot(fill.startMillis()) == slot

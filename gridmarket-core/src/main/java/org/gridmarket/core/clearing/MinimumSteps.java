@@ -1,0 +1,94 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.gridmarket.core.allowance.Summary;
+
+/** Keeps a rationed row's headroom from children whose queues cannot start on it, because of their minimum powers. */
+final class MinimumSteps {
+    private MinimumSteps() {}
+
+    /** Returns the {@link Summary#MIN_STEP} of a parent of {@code children}. */
+    static long mergeSteps(Child[] children, int row) {
+        long stepWatts = 0;
+        for (Child child : children) {
+            long demandWatts = getDemandWatts(child, row) - child.getSummary(row, Summary.FLOOR);
+            if (demandWatts > 0) {
+                long childWatts = Math.max(1, child.getSummary(row, Summary.MIN_STEP));
+                // A child whose capacity is below its step can use no allowance.
+                childWatts = childWatts <= demandWatts ? childWatts : Integer.MAX_VALUE;
+                stepWatts = stepWatts == 0 ? childWatts : Math.min(stepWatts, childWatts);
+            }
+        }
+        return stepWatts;
+    }
+
+    /** Moves each share of {@code targets} that is below its child's step to the best unserved ranks that can use it. */
+    static void reassignShares(Child[] children, int row, long[] targets) {
+        long freeWatts = 0;
+        for (int index = 0; index < children.length; index++) {
+            freeWatts += computeUnusableWatts(children[index], row, targets[index]);
+        }
+        if (freeWatts == 0) {
+            return;
+        }
+        long[] unusableWatts = new long[children.length];
+        for (int index = 0; index < children.length; index++) {
+            unusableWatts[index] = computeUnusableWatts(children[index], row, targets[index]);
+            targets[index] -= unusableWatts[index];
+        }
+        for (int index : listUnservedChildren(children, row, targets)) {
+            Child child = children[index];
+            long leastWatts = child.getSummary(row, Summary.FLOOR) + child.getSummary(row, Summary.MIN_STEP);
+            long rankWatts = getBandWatts(child, row, findUnservedBand(child, row, targets[index]));
+            long target = Math.min(
+                    Math.min(Math.max(leastWatts, rankWatts), getDemandWatts(child, row)), targets[index] + freeWatts);
+            if (target >= leastWatts) {
+                freeWatts -= target - targets[index];
+                targets[index] = target;
+            }
+        }
+        // A parent hands out all its headroom, so what no queue can use stays available to new orders.
+        for (int index = 0; index < children.length; index++) {
+            long watts = Math.min(freeWatts, unusableWatts[index]);
+            targets[index] += watts;
+            freeWatts -= watts;
+        }
+    }
+
+    private static long computeUnusableWatts(Child child, int row, long target) {
+        long shareWatts = target - child.getSummary(row, Summary.FLOOR);
+        return shareWatts > 0 && shareWatts < child.getSummary(row, Summary.MIN_STEP) ? shareWatts : 0;
+    }
+
+    /** Returns the indexes of the children with demand above their targets, highest unserved rank first. */
+    private static int[] listUnservedChildren(Child[] children, int row, long[] targets) {
+        return IntStream.range(0, children.length)
+                .filter(index -> getDemandWatts(children[index], row) > targets[index])
+                .boxed()
+                .sorted(Comparator.comparingLong((Integer index) -> {
+                            int band = findUnservedBand(children[index], row, targets[index]);
+                            return band < 0 ? 0 : children[index].getSummary(row, Summary.BAND_RANKS + band);
+                        })
+                        .reversed())
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    /** Returns the best band that {@code target} does not cover, or -1 for the demand that does not accept every rent. */
+    private static int findUnservedBand(Child child, int row, long target) {
+        int band = Summary.BAND_COUNT - 1;
+        while (band >= 0 && getBandWatts(child, row, band) <= target) {
+            band--;
+        }
+        return band;
+    }
+
+    private static long getBandWatts(Child child, int row, int band) {
+        return band < 0 ? getDemandWatts(child, row) : child.getSummary(row, Summary.BAND_POINTS + band);
+    }
+
+    private static long getDemandWatts(Child child, int row) {
+        return child.getSummary(row, Summary.RENT_POINTS);
+    }
+}

@@ -1,0 +1,62 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Minimum powers where a parent divides or curtails headroom. */
+class MinimumPowerAllowanceTest {
+    private static final int MIN_WATTS = DeviceKind.EV.getDefaultMinPowerWatts();
+
+    /** An equal share of the supply point's 3 kW is 750 W, on which no vehicle can start. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 1", "BUY, 7", "SELL, 1", "SELL, 7"})
+    void equalRanksDoNotDivideHeadroomBelowTheMinimum(Side side, int shardCount) {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, 3000);
+        for (String id : List.of("north", "south")) {
+            builder.addNode(id, "gsp", 100_000).addNode(id + "-1", id, 50_000).addNode(id + "-2", id, 50_000);
+        }
+        TestGrid grid = builder.useDefaultPolicy().assignShards(shardCount).build();
+        for (String feederId : List.of("north-1", "north-2", "south-1", "south-2")) {
+            enrolVehicle(grid, feederId, feederId);
+            grid.place(feederId, TestOrder.of(side, 3500));
+        }
+
+        grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
+        grid.runTicks(60);
+
+        assertThat(Math.abs(grid.getFlowWatts("gsp", 1))).isEqualTo(3000);
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void headroomBelowTheBestRanksMinimumGoesToAnotherFeeder(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, MIN_WATTS - 1, 50_000)
+                .assignShards(shardCount)
+                .build();
+        enrolVehicle(grid, "ev", "left");
+        grid.place("ev", buy(3500).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
+        grid.place("c", buy(3500).withSlots(0, 0).withLevel(ServiceLevel.BRONZE));
+
+        grid.runTicks(60);
+
+        assertThat(grid.getFlowWatts("right", 0)).isEqualTo(MIN_WATTS - 1);
+    }
+
+    private static void enrolVehicle(TestGrid grid, String deviceId, String feederId) {
+        grid.enrolDevice(new Device(deviceId, "home-" + deviceId, feederId, DeviceKind.EV, 7000, 7000));
+    }
+}
