@@ -27,11 +27,8 @@ Every fill is at least the order's minimum.
 | `cold_suburb` | 1,373 to 0 of 3,549 | 128,389 to 128,336 |
 | `rural_solar` | 342 to 0 of 730 | 23,377 to 23,356 |
 
-## What remains
+## Later corrections
 
-A parent does not know its children's least step, so each feeder can hold up to one minimum that its queue cannot use. With the
-simulation's 100 W bound on idle headroom, 8 of 400 seeds showed that. Its profile with minimum powers therefore allows one minimum for
-each feeder; the other profiles are unchanged. A column in the summary would fix it, for under 0.1% of the energy.
-
-Two policy tests compare shares to 1% and 5%, and now declare devices without a minimum. With one, a home that split its order got 5.1% less
-than its equals in one of three variants.
+A [release shortens a fill](bug-20-amendment-drops-firm-energy.md), a [curtailment removes its remainder](bug-36-curtailment-remainder.md),
+and a [parent knows its children's least steps](bug-36-stranded-headroom.md). The loss of a [split order](bug-39-split-orders.md)
+had another cause.

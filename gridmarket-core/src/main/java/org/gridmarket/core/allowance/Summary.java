@@ -67,7 +67,7 @@ public final class Summary {
     public static final class Header {
         public static final int FORECAST_VERSION = 0;
 
-        /** 1 while any market in the subtree has promised more than its capacity, or recovers and so may have. */
+        /** 1 while any market in the subtree has promised more than its capacity, has a curtailment to finish, or recovers. */
         public static final int HAS_EXCESS = 1;
 
         /** The subtree has closed every slot that starts before this second. */

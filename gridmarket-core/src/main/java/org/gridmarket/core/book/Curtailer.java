@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.order.EventType;
@@ -18,10 +20,14 @@ import org.gridmarket.core.time.Horizon;
  *
  * <p>A negative limit applies only while its row has fills. If the limits of a slot's two rows exclude each other, opposite
  * fills are curtailed together until the row with the lower limit can be emptied.
+ *
+ * <p>A turn can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
  */
 final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
     private static final long UNREACHABLE_WATTS = 1L << 40;
+
+    private record Remainder(int order, int row, int watts) {}
 
     private final Book book;
     private final OrderTable orders;
@@ -30,6 +36,7 @@ final class Curtailer {
     private final Schedule schedule;
     private boolean due;
     private boolean blocked;
+    private boolean hasRemainder;
 
     Curtailer(Book book, Trader trader) {
         this.book = book;
@@ -57,15 +64,24 @@ final class Curtailer {
                 curtailCrossed(Horizon.toOppositeRow(row), crossedWatts);
             }
         }
+        if (hasRemainder) {
+            crossRemainders();
+        }
         RankedOrders holders = book.workspace.rankedOrders;
         holders.select(book, order -> orders.isLive(order) && holdsExcess(order));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
             curtailOrder(order, fill -> trader.reduce(order, fill, getExcessWatts(order, fill), FillKind.CURTAILMENT));
         }
+        long[] remainderWatts = new long[horizon.getRowCount()];
+        List<Remainder> remainders = listRemainders();
+        remainders.forEach(remainder -> remainderWatts[remainder.row()] += remainder.watts());
+        hasRemainder = !remainders.isEmpty();
         blocked = false;
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            int remainingWatts = row < horizon.getFirstTradingRow() ? 0 : IntegerMath.saturate(getOwnExcessWatts(row));
+            int remainingWatts = row < horizon.getFirstTradingRow()
+                    ? 0
+                    : IntegerMath.saturate(Math.max(getOwnExcessWatts(row), remainderWatts[row]));
             blocked |= remainingWatts > 0;
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
                 book.markRowChanged(Horizon.toOppositeRow(row));
@@ -73,6 +89,53 @@ final class Curtailer {
             }
         }
         return true;
+    }
+
+    boolean hasRemainder() {
+        return hasRemainder;
+    }
+
+    private List<Remainder> listRemainders() {
+        List<Remainder> remainders = new ArrayList<>();
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isLive(order) && orders.getMinWatts(order) > 0) {
+                book.readSchedule(order);
+                for (int fill = 0; fill < schedule.size(); fill++) {
+                    if (isRemainder(order, fill)) {
+                        int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
+                        remainders.add(new Remainder(order, row, schedule.getWatts(fill)));
+                    }
+                }
+            }
+        }
+        return remainders;
+    }
+
+    /** Where no turn is possible, curtails each remainder together with as much of the feeder's opposite fills. */
+    private void crossRemainders() {
+        for (Remainder remainder : listRemainders()) {
+            int order = remainder.order();
+            int row = remainder.row();
+            // An earlier remainder may have crossed this one.
+            long watts = Math.min(
+                    book.readSchedule(order).getReliefWatts(getStartSecond(row)),
+                    book.positions.getReliefWatts(Horizon.toOppositeRow(row)));
+            if (watts > 0 && book.offers.findCrossingSlot(Horizon.toSlot(row)) == Horizon.toSlot(row)) {
+                curtailCrossed(order, row, watts);
+                curtailCrossed(Horizon.toOppositeRow(row), watts);
+            }
+        }
+    }
+
+    private long getStartSecond(int row) {
+        return Math.max(horizon.getStartSecond(Horizon.toSlot(row)), horizon.getTradingSecond());
+    }
+
+    /** After an amendment that raises the minimum, such a fill is a pending release, which curtails no one else. */
+    private boolean isRemainder(int order, int fill) {
+        return schedule.givesRelief(fill)
+                && orders.isBelowMinimum(order, schedule.getWatts(fill))
+                && !orders.isReleasePending(order);
     }
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
@@ -113,23 +176,24 @@ final class Curtailer {
 
     /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
     private void curtailCrossed(int row, long watts) {
-        long startSecond = Math.max(horizon.getStartSecond(Horizon.toSlot(row)), horizon.getTradingSecond());
         RankedOrders holders = book.workspace.rankedOrders;
         holders.select(book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
         long keptWatts = book.positions.getReliefWatts(row) - watts;
         for (int index = holders.size() - 1; index >= 0 && book.positions.getReliefWatts(row) > keptWatts; index--) {
-            int order = holders.get(index);
-            curtailOrder(order, fill -> {
-                if (schedule.getStart(fill) != startSecond || !schedule.givesRelief(fill)) {
-                    return 0;
-                }
-                int cutWatts = (int) Math.min(schedule.getWatts(fill), book.positions.getReliefWatts(row) - keptWatts);
-                if (cutWatts > 0) {
-                    trader.curtailCrossed(order, fill, cutWatts);
-                }
-                return cutWatts;
-            });
+            curtailCrossed(holders.get(index), row, book.positions.getReliefWatts(row) - keptWatts);
         }
+    }
+
+    /** Curtails up to {@code maxWatts} of the order's fill that gives relief in {@code row}, whatever the headroom. */
+    private void curtailCrossed(int order, int row, long maxWatts) {
+        curtailOrder(order, fill -> {
+            if (schedule.getStart(fill) != getStartSecond(row) || !schedule.givesRelief(fill)) {
+                return 0;
+            }
+            int cutWatts = (int) Math.min(schedule.getWatts(fill), maxWatts);
+            trader.curtailCrossed(order, fill, cutWatts);
+            return cutWatts;
+        });
     }
 
     /** A fill that gives no relief must also yield the headroom that a curtailment in the other direction waits for. */
@@ -139,7 +203,7 @@ final class Curtailer {
         if (row < horizon.getFirstTradingRow()) {
             return 0;
         }
-        if (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row)) {
+        if (isRemainder(order, fill) || (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row))) {
             return schedule.getWatts(fill);
         }
         if (schedule.givesRelief(fill)) {
@@ -181,5 +245,6 @@ final class Curtailer {
     void transfer(Codec codec) {
         due = codec.transfer(due);
         blocked = codec.transfer(blocked);
+        hasRemainder = codec.getVersion() > 2 && codec.transfer(hasRemainder);
     }
 }

@@ -300,6 +300,11 @@ public final class Feeder implements Allocator {
         return Math.min(curveTimer.getDueMillis(), queueTimer.getDueMillis());
     }
 
+    /** Returns whether a fill that a curtailment left below its minimum power waits for headroom. */
+    public boolean hasCurtailmentRemainder() {
+        return curtailer.hasRemainder();
+    }
+
     public boolean canBuildCurves() {
         return curveTimer.canStart() && horizon.getClock().getRealMillis() >= nextCurveMillis;
     }

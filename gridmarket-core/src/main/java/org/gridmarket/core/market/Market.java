@@ -322,8 +322,10 @@ final class Market {
             }
             applyForecastChange();
         }
+        boolean hasRemainder = allocator instanceof Feeder feeder && feeder.hasCurtailmentRemainder();
         link.setOutgoingHeader(
-                Summary.Header.HAS_EXCESS, hasExcessBelow || capacity.hasExcess() || isRecovering() ? 1 : 0);
+                Summary.Header.HAS_EXCESS,
+                hasExcessBelow || hasRemainder || capacity.hasExcess() || isRecovering() ? 1 : 0);
         // No row's input shows when a curtailment is due, or when retained capacity may be lent to one.
         boolean curtailing = hadExcess || (hasExcessBelow && capacity.isRetaining());
         for (int row = 0; curtailing && row < horizon.getRowCount(); row++) {

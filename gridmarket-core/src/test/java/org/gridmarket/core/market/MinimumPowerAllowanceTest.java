@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -54,6 +55,30 @@ class MinimumPowerAllowanceTest {
         grid.runTicks(60);
 
         assertThat(grid.getFlowWatts("right", 0)).isEqualTo(MIN_WATTS - 1);
+    }
+
+    /** The derating alone would leave the vehicle 1 kW, on which "c" relies. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void nettedCurtailmentLeavesNoFillBelowTheMinimum(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 4000, 50_000)
+                .assignShards(shardCount)
+                .build();
+        enrolVehicle(grid, "ev", "left");
+        grid.place("ev", sell(2000));
+        grid.runPriceRounds();
+        grid.place("c", buy(4000));
+        grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
+        grid.runTicks(60);
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(8000);
+
+        grid.setLimits("left", 50_000, 1000);
+        grid.runTicks(120);
+
+        assertThat(List.of(grid.getFlowWatts("left", 1), grid.getFlowWatts("right", 1)))
+                .containsExactly(0L, 4000L);
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        grid.finishAudit();
     }
 
     private static void enrolVehicle(TestGrid grid, String deviceId, String feederId) {

@@ -263,13 +263,38 @@ final class ProgressChecker {
             for (DeviceDetail.Order order : device.orders()) {
                 if (order.status() == OrderStatus.CANCELLED) {
                     checkPendingRelease(device.device(), order);
-                } else if (order.status() != OrderStatus.FILLED && !device.removed()) {
+                    continue;
+                }
+                checkMinimumPower(device.device(), order);
+                if (order.status() != OrderStatus.FILLED && !device.removed()) {
 
                     IntStream.rangeClosed(0, findLastGatedSlot())
                             .forEach(slot -> checkQueuedOrder(device, order, slot));
                 }
             }
         }
+    }
+
+    /** An amendment may leave a lower fill as a pending release. A curtailment may not. */
+    private void checkMinimumPower(Device device, DeviceDetail.Order order) {
+        for (DeviceDetail.Fill fill : order.schedule()) {
+            expectProgress(
+                    Invariant.CURTAILMENTS_END,
+                    Math.abs(fill.powerWatts()) >= getMinWatts(device, order.terms())
+                            || fill.endMillis() <= grid.getMarketMillis() + 1000
+                            || hasPendingRelease(device, order),
+                    () -> computeCurtailmentStepWatts(toSlot(fill.startMillis())),
+                    () -> "'" + device.id() + "' keeps " + fill + ", below the minimum power of " + order);
+        }
+    }
+
+    private boolean hasPendingRelease(Device device, DeviceDetail.Order order) {
+        return grid.listEvents(device.id()).stream()
+                        .filter(event -> event.orderId().equals(order.orderId()) && event.type() != EventType.REFUSED)
+                        .reduce((earlier, later) -> later)
+                        .orElseThrow()
+                        .pendingReleaseWh()
+                > 0;
     }
 
     private void checkPendingRelease(Device device, DeviceDetail.Order order) {
@@ -344,7 +369,11 @@ final class ProgressChecker {
                         && (fill.startMillis() < terms.earliestStartMillis()
                                 || fill.endMillis() > terms.deadlineMillis()));
         long addedWatts = Math.max(MIN_USABLE_WATTS, awaitsRelease ? minWatts : minWatts - bookedWatts);
-        return endMillis - startMillis >= MIN_WINDOW_MILLIS
+        // A new fill lasts at least one second, which at the minimum power may exceed the unfilled energy.
+        boolean fitsEnergy =
+                bookedWatts > 0 || Units.computeEnergyWh(minWatts, 1) <= terms.energyWh() - order.filledWh();
+        return fitsEnergy
+                && endMillis - startMillis >= MIN_WINDOW_MILLIS
                 && bookedWatts + addedWatts <= terms.maxPowerWatts()
                 && sumBookedWatts(device.orders(), terms.side(), slot) + addedWatts <= ratingWatts;
     }

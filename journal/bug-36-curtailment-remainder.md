@@ -1,0 +1,8 @@
+# A netted curtailment left a fill below the minimum power
+
+- **Found by:** The project's records.
+- **Symptom:** A derating left a vehicle exporting 1 kW, below its 1.38 kW, and a buyer on another feeder relied on that.
+- **Cause:** Removing the rest needed headroom that the buyer held, and the curtailment ended once the limit was met.
+- **Fix:** `Curtailer` treats such a remainder as a waiting curtailment, so the ancestors curtail the flow that relies on it. With no headroom in either direction, it is curtailed together with the feeder's opposite fills.
+- **Test:** `MinimumPowerAllowanceTest.nettedCurtailmentLeavesNoFillBelowTheMinimum`, which fails without the fix, and a new check in `ProgressChecker`.
+- **Cost:** Others lose up to one more minimum power. The remainder lasts for the turns that remove it, and its ancestors' changes stay pending meanwhile. Where no turn is safe, it stays, as any other excess does.
