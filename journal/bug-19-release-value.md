@@ -11,3 +11,7 @@
   failed without the fix, and `MoneyPropertiesTest.homeThatTradesAlonePaysAndIsRefundedTheMeritOrderCost`.
 - **Cost.** A large cancel can take several rounds, and keeps its headroom meanwhile.
 - **Open.** A feeder that is cut off releases on its own slice.
+- **Regression, open.** An independent test of the fix found a cancel of 3.3 kWh pending for 18 to 39 s, also in the running slot, on a feeder
+  with 1/750 of the ratings in a narrow tranche. Each round brings one share of the tranche, and each part restarts the timeout. The vehicle is
+  billed meanwhile: 58 Wh against 9. A fixed timeout would refund the rest on the emptied slice again, so none was added.
+  `SliceValueTest.cancelInANarrowTrancheIsReleasedWithinThreeSeconds` is an expected failure.

@@ -192,7 +192,9 @@ class FleetCommandTest {
             waitUntil(() -> fleet.getFigures().commandCount() >= 500);
 
             // The orders queue until the slices have been balanced on the new supply curve.
-            waitUntil(() -> fleet.getFigures().boughtWh() > 0);
+            long deadlineNanos = System.nanoTime() + 3_000_000_000L;
+            waitUntil(() -> fleet.getFigures().boughtWh() > 0 || System.nanoTime() - deadlineNanos > 0);
+            assertThat(fleet.getFigures().boughtWh()).isPositive();
             assertThat(fleet.getFigures().refusalCount()).isZero();
             assertThat(fleet.getViolations().listExamples()).isEmpty();
         }

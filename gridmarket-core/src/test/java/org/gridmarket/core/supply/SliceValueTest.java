@@ -191,6 +191,30 @@ class SliceValueTest {
     }
 
     @Test
+    @ExpectedFailure("a release waits for as many rounds as its energy has shares of the tranche")
+    void cancelInANarrowTrancheIsReleasedWithinThreeSeconds() {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 8_000_000)
+                .addNode("left", "gsp", 10_000)
+                .addNode("right", "gsp", 7_490_000)
+                .addDevices("left", "a")
+                .build();
+        grid.place("a", buy(3300));
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(0, 0),
+                new Tranche(LOW_PRICE, 200_000),
+                new Tranche(HIGH_PRICE, 8_000_000));
+        grid.runPriceRounds();
+        grid.cancel("a");
+        grid.runTicks(12);
+
+        assertThat(grid.sumEnergyWh("a")).isZero();
+    }
+
+    @Test
     @ExpectedFailure("the supply point cannot measure the load of a feeder that is cut off")
     void republishedTrancheThatACutOffFeederHasUsedIsNotSold() {
         buildTree(4);
