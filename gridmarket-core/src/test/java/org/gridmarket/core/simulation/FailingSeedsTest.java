@@ -1,0 +1,41 @@
+package org.gridmarket.core.simulation;
+
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.simulation.RandomWorkload.Profile;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One seed for each kind of violation that {@link FaultSimulationTest} finds beyond its default seeds. A change of the rules can
+ * make a seed pass without fixing its bug, so run 25,000 seeds of its profile before removing a case.
+ */
+class FailingSeedsTest {
+    @Test
+    @ExpectedFailure("the root keeps an excess of 7,899 W")
+    void deratingBecomesEffective() {
+        new FaultSimulation(15_552, Profile.STANDARD).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a curtailment leaves a fill below its minimum power")
+    void curtailmentKeepsTheMinimumPower() {
+        new FaultSimulation(13_671, Profile.MINIMUM_POWER).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a fill is worse than its limit price")
+    void fillKeepsTheLimitPrice() {
+        new FaultSimulation(21_680, Profile.TIGHT).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a command is still deferred after the faults have healed")
+    void reliefLockEnds() {
+        new FaultSimulation(18_780, Profile.STANDARD).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("an order stays queued beside free headroom")
+    void headroomIsUsed() {
+        new FaultSimulation(775, Profile.OVERLOAD).runSteps();
+    }
+}
