@@ -2,14 +2,19 @@
 
 - **Found by** an independent test of the clients. The `cluster load` cases were found by reading.
 - **Symptom.** A second `fleet` restored a 50 kW limit over a 5 kW derating, and 28 kW became firm. A repeated `cluster load` restored
-  an older price, and a resumed one also an older margin and limit.
+  an older price or base load, and a resumed one also an older margin and limit.
 - **Cause.** Each run sent every due row as a new change.
-- **Fix.** A row's ticket carries the row's time, so the shard's record of changes refuses it after an operator's later change of the
-  same value. Rows do not supersede each other, so an edited file still applies. A refused publication is halved until only the
-  changed slots remain, and each omission is a warning. Saved progress in the fleet was rejected, because a rerun must need no state.
-- **Tests.** `FleetRerunTest` and `RepeatedLoadTest`. Both fail without the fix.
-- **Cost.** A load sends each margin and limit in its own call. An overdue limit event is skipped whole if an operator's later limit overlaps
-  it. What earlier releases sent counts as an operator's change.
-- **Limit.** A change that has left the shard's record, which has 16,384 entries, no longer protects its value. Refusing every row older
-  than the record would end the documented reload of `supply.csv`; `EvictedChangeTest` has the expected failure.
-  A load still republishes `base_load.csv`, whose rows have no time.
+- **Fix.** A row's ticket carries the row's time. `ChangeTimes` keeps the time of the last change of each value whose period has not
+  ended, and refuses an earlier row. The refusal lists the changed periods, and the client sends the rest again and warns of each omission.
+  `base_load.csv` has no times, so the control state records a hash of each file with the first `published_at` of its scenario,
+  and refuses a file that another has replaced.
+- **Rejected.**
+  - Saved progress in the fleet: a rerun must need no state.
+  - Using the shard's record of changes, which was the first fix. A change lost its protection after 16,384 later entries.
+  - Letting no row supersede another, also in the first fix. An older copy of `supply.csv` restored its prices.
+  - Dating base load by the latest due publication or by the load. Unedited rows of an extended file would overwrite an operator's correction.
+- **Tests.** `FleetRerunTest`, `RepeatedLoadTest`, `OlderScenarioTest` and `EvictedChangeTest`. Each fails without its part of the fix.
+- **Cost.** A load sends a call for each margin, limit, market's base load and publication time. An overdue limit event is skipped whole if a later
+  limit overlaps it. What earlier releases sent counts as an operator's change, as far as their record still holds it.
+- **Limit.** An edited file and an older one that the cluster has never seen look alike if their times are equal, and both apply.
+  So do two versions of `supply.csv` with equal times.

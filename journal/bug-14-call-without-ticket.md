@@ -10,5 +10,7 @@
 - **Test.** `StoppedNodeTest.changesThatWaitedInAStoppedNodeReverseNoLaterOnes`, which fails without the fix.
 - **Cost.** Ten probes a second for each server.
 - **Open.** A caller's own retry without a ticket has the same bytes as a new call that restores the old value, so no node can tell them
-  apart. Refusing every call without a ticket would break the released API. `ChangeOrderTest.retryWithoutATicketDoesNotReverseALaterChange`
+  apart. Remembering recent request bodies would refuse an operator's second cycle of derating and restoring, and a refused
+  derating is worse. Refusing every call without a ticket, or every such call that lifts a restriction, would break the released API. The Java client
+  retries only with its ticket, and the CLI only a request that was not sent. `ChangeOrderTest.retryWithoutATicketDoesNotReverseALaterChange`
   is the expected failure. A gRPC call without a ticket that waits for a new connection is likewise dated on arrival.

@@ -1,7 +1,10 @@
 package org.gridmarket.client;
 
+import com.google.common.collect.ImmutableList;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Objects;
+import org.gridmarket.protocol.v1.ChangeSubject;
 
 /** The failure of a call, after any retries. Bad input is reported as {@link org.gridmarket.core.InvalidInputException} instead. */
 public final class ClientException extends RuntimeException {
@@ -27,16 +30,26 @@ public final class ClientException extends RuntimeException {
 
     private final Kind kind;
     private final int retryAfterMillis;
+    private final ImmutableList<ChangeSubject> changedSubjects;
 
     ClientException(Kind kind, String message) {
         this(kind, message, DEFAULT_RETRY_AFTER_MILLIS);
     }
 
     ClientException(Kind kind, String message, int retryAfterMillis) {
+        this(kind, message, retryAfterMillis, List.of());
+    }
+
+    private ClientException(Kind kind, String message, int retryAfterMillis, List<ChangeSubject> changedSubjects) {
         // An overload creates one for each command, and the stack of a client thread tells the caller nothing.
         super(message, null, /* enableSuppression= */ true, /* writableStackTrace= */ kind != Kind.OVERLOADED);
         this.kind = kind;
         this.retryAfterMillis = retryAfterMillis;
+        this.changedSubjects = ImmutableList.copyOf(changedSubjects);
+    }
+
+    static ClientException createSuperseded(String message, List<ChangeSubject> changedSubjects) {
+        return new ClientException(Kind.SUPERSEDED, message, DEFAULT_RETRY_AFTER_MILLIS, changedSubjects);
     }
 
     static ClientException of(Status status) {
@@ -91,6 +104,11 @@ public final class ClientException extends RuntimeException {
 
     public Kind getKind() {
         return kind;
+    }
+
+    /** Returns, for a superseded row of a scenario file, the periods that have been changed since its time. */
+    List<ChangeSubject> getChangedSubjects() {
+        return changedSubjects;
     }
 
     public int getRetryAfterMillis() {

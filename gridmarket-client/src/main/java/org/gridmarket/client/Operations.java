@@ -11,11 +11,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
@@ -73,43 +71,23 @@ public final class Operations {
     }
 
     /**
-     * Applies an operation from a scenario file, which may be overdue or repeated, except where an operator has changed the
-     * same value since. Returns the parts that it left out: single slots of a supply publication, or else the whole operation.
+     * Applies an operation from a scenario file, which may be overdue or repeated, except where an operator or a later row has
+     * changed the same value since. Returns the parts that it left out: slots of supply, half hours of base load, or else the
+     * whole operation.
      *
      * @param timeFunction returns the earliest market time at which a value of the operation, or of a part of it, was known
      */
     public CompletableFuture<List<Operation.OnMarket>> applyFromTimetable(
             Operation.OnMarket operation, ToLongFunction<Operation.OnMarket> timeFunction) {
-        long timeMillis = timeFunction.applyAsLong(operation);
+        return new TimetableSender(this::applyRows).sendOperation(operation, timeFunction);
+    }
+
+    private CompletableFuture<Void> applyRows(Operation.OnMarket operation, long timeMillis) {
         UnaryOperator<ChangeTicket> dating = ticket -> ticket.toBuilder()
                 .setFromTimetable(true)
                 .setStartMillis(Math.min(timeMillis, ticket.getStartMillis()))
                 .build();
-        return new Operations(routing, token, origins, dating)
-                .apply(operation)
-                .thenApply(applied -> List.<Operation.OnMarket>of())
-                .exceptionallyCompose(failure -> {
-                    if (!(Futures.unwrap(failure) instanceof ClientException exception)
-                            || exception.getKind() != ClientException.Kind.SUPERSEDED) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return operation instanceof Operation.PublishSupply supply
-                                    && supply.slots().size() > 1
-                            ? applyHalves(supply, timeFunction)
-                            : CompletableFuture.completedFuture(List.of(operation));
-                });
-    }
-
-    private CompletableFuture<List<Operation.OnMarket>> applyHalves(
-            Operation.PublishSupply supply, ToLongFunction<Operation.OnMarket> timeFunction) {
-        List<SlotSupply> slots = supply.slots();
-        int middle = slots.size() / 2;
-        Operation.OnMarket first = new Operation.PublishSupply(supply.marketId(), slots.subList(0, middle));
-        Operation.OnMarket second = new Operation.PublishSupply(supply.marketId(), slots.subList(middle, slots.size()));
-        return applyFromTimetable(first, timeFunction)
-                .thenCompose(firstOmitted -> applyFromTimetable(second, timeFunction)
-                        .thenApply(secondOmitted -> Stream.concat(firstOmitted.stream(), secondOmitted.stream())
-                                .toList()));
+        return new Operations(routing, token, origins, dating).apply(operation);
     }
 
     /** Sends {@code unapplied}, and leaves in it the operations that a moved market has held up. */
@@ -179,7 +157,7 @@ public final class Operations {
                                 ticketCustomizer.apply(ticket))))
                 .thenApply(response -> {
                     if (response.getSuperseded()) {
-                        throw new ClientException(ClientException.Kind.SUPERSEDED, response.getError());
+                        throw ClientException.createSuperseded(response.getError(), response.getChangedSubjectsList());
                     }
                     if (response.getAppliedCount() < request.getOperationsCount() && !response.getMarketMoved()) {
                         throw new InvalidInputException(response.getError());

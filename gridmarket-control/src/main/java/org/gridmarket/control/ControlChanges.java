@@ -8,6 +8,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -25,6 +26,7 @@ final class ControlChanges {
     static final ControlChange NONE = ControlChange.getDefaultInstance();
 
     private static final int MAX_TOKEN_COUNT = 10_000;
+    private static final int MAX_BASE_LOAD_FILE_COUNT = 1024;
     private static final List<Parameter> FIXED_PARAMETERS = List.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS);
 
     private ControlChanges() {}
@@ -52,6 +54,25 @@ final class ControlChanges {
                 : startChange(view)
                         .setLoad(load.toBuilder().setPhase(Load.Phase.LOADED))
                         .build();
+    }
+
+    static ControlChange registerBaseLoadFile(ControlView view, BaseLoadFile file) {
+        Load.Builder load = view.getState().getLoad().toBuilder();
+        List<Long> hashes = load.getBaseLoadFilesList().stream()
+                .map(BaseLoadFile::getContentHash)
+                .toList();
+        int index = hashes.indexOf(file.getContentHash());
+        if (index < 0) {
+            if (hashes.size() == MAX_BASE_LOAD_FILE_COUNT) {
+                load.removeBaseLoadFiles(0);
+            }
+            return startChange(view).setLoad(load.addBaseLoadFiles(file)).build();
+        }
+        if (index < hashes.size() - 1) {
+            throw new InvalidInputException("base_load.csv: the cluster has loaded this content before, and a later"
+                    + " file has replaced it; load the latest file, or change or add a row to publish this one again");
+        }
+        return NONE;
     }
 
     static ControlChange addFeeder(ControlView view, MarketDefinition feeder) {

@@ -23,6 +23,7 @@ import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ClusterStatus;
@@ -127,6 +128,15 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                 observer,
                 markets -> toResponse(
                         proposer.updateState(view -> ControlChanges.finishLoad(view, request.getScenarioHash()))));
+    }
+
+    @Override
+    public void registerBaseLoadFile(BaseLoadFile file, StreamObserver<BaseLoadFile> observer) {
+        runOperatorCall(observer, markets -> {
+            ControlView registered = proposer.updateState(view -> ControlChanges.registerBaseLoadFile(view, file));
+            Load load = registered.getState().getLoad();
+            return load.getBaseLoadFiles(load.getBaseLoadFilesCount() - 1);
+        });
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.Objects;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.Operation.PublishSupply;
 import org.gridmarket.core.market.Operation.SetLimit;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.pricing.SlotSupply;
 
 /** The net effect of a scenario's due supply and limit rows, with the time of the row from which each value comes. */
 public final class Timetable {
@@ -53,18 +56,31 @@ public final class Timetable {
                 : 0;
     }
 
-    /** Returns the warning for a supply slot, limit or margin that an operator's later change has kept from being applied. */
+    /** Returns the warning for supply, base load, a limit or a margin that a later change has kept from being applied. */
     public static String describeOmission(Operation.OnMarket operation) {
         String value = "the margin";
         if (operation instanceof PublishSupply supply) {
             value = "the supply of "
-                    + Instant.ofEpochMilli(supply.slots().get(0).startMillis());
+                    + describeStarts(
+                            supply.slots().stream().map(SlotSupply::startMillis).toList());
+        } else if (operation instanceof Operation.SetBaseLoad forecast) {
+            value = "the base load of "
+                    + describeStarts(
+                            forecast.loads().stream().map(BaseLoad::startMillis).toList());
         } else if (operation instanceof SetLimit limit) {
             value = "the limit from " + Instant.ofEpochMilli(limit.startMillis()) + " to "
                     + Instant.ofEpochMilli(limit.endMillis());
         }
         return "market '" + operation.marketId() + "': " + value
                 + " is not applied, because it has been changed since the row's time";
+    }
+
+    private static String describeStarts(List<Long> startsMillis) {
+        Instant first = Instant.ofEpochMilli(Collections.min(startsMillis));
+        return startsMillis.size() == 1
+                ? first.toString()
+                : startsMillis.size() + " periods that start from " + first + " to "
+                        + Instant.ofEpochMilli(Collections.max(startsMillis));
     }
 
     private RangeMap<Long, Long> getLimitTimes(SetLimit limit) {

@@ -6,16 +6,19 @@ import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.shard.handoff.ShardHandoff;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes and executes a batch of operations, at most once for each ticket and never after a later change. */
 final class OperationExecutor {
@@ -73,10 +76,14 @@ final class OperationExecutor {
                             .setError("market '" + onMarket.marketId() + "' has left this shard")
                             .build();
                 }
-                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message);
-                String conflict = batch.hasTicket() ? changes.findConflict(batch.getTicket(), subjects) : null;
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(
+                        message, markets.getQueries().getParameters().getSlotMillis());
+                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), subjects) : null;
                 if (conflict != null) {
-                    return result.setSuperseded(true).setError(conflict).build();
+                    return result.setSuperseded(true)
+                            .setError(conflict)
+                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
+                            .build();
                 }
                 markets.apply(operation);
                 output.onOperation(operation, bytes);
@@ -87,6 +94,13 @@ final class OperationExecutor {
             result.setAppliedCount(result.getAppliedCount() + 1);
         }
         return result.build();
+    }
+
+    private @Nullable String findConflict(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        long nowMillis = markets.getQueries().getMarketMillis();
+        // A half hour consists of whole slots.
+        changes.removeEndedPeriods(subjects, nowMillis - nowMillis % BaseLoad.PERIOD_MILLIS);
+        return changes.findConflict(ticket, subjects);
     }
 
     private void applyHandoffStep(HandoffStep step) {

@@ -12,6 +12,7 @@ import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.v1.ChangeTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class ChangeLedger {
     private final Map<Long, ChangeRecord> recordsByTicketId = new HashMap<>();
     private final Deque<ChangeRecord> records = new ArrayDeque<>();
     private final Map<Key, Deque<Write>> writesByKey = new HashMap<>();
+    private final ChangeTimes changeTimes = new ChangeTimes();
     private @Nullable ChangeTicket evicted;
     private long lastIssuedOrder;
     private int entryCount;
@@ -44,12 +46,16 @@ public final class ChangeLedger {
         this.maxEntryCount = maxEntryCount;
         evicted = state.hasEvicted() ? state.getEvicted() : null;
         lastIssuedOrder = state.getLastIssuedOrder();
-        state.getRecordsList().forEach(this::addRecord);
+        changeTimes.addTimes(state.getChangeTimesList());
+        state.getRecordsList().forEach(state.getIncludesChangeTimes() ? this::appendRecord : this::addRecord);
     }
 
     public ChangeLedgerState captureState() {
-        ChangeLedgerState.Builder state =
-                ChangeLedgerState.newBuilder().addAllRecords(records).setLastIssuedOrder(lastIssuedOrder);
+        ChangeLedgerState.Builder state = ChangeLedgerState.newBuilder()
+                .addAllRecords(records)
+                .setLastIssuedOrder(lastIssuedOrder)
+                .addAllChangeTimes(changeTimes.listTimes())
+                .setIncludesChangeTimes(true);
         return (evicted == null ? state : state.setEvicted(evicted)).build();
     }
 
@@ -73,9 +79,10 @@ public final class ChangeLedger {
         }
         for (ChangeSubject subject : subjects) {
             Deque<Write> writes = writesByKey.get(new Key(getConflictingKind(subject.getKind()), subject.getName()));
-            if (writes != null
+            boolean hasLaterWrite = writes != null
                     && writes.stream()
-                            .anyMatch(write -> overlaps(write.subject(), subject) && isLater(write.ticket(), ticket))) {
+                            .anyMatch(write -> overlaps(write.subject(), subject) && isLater(write.ticket(), ticket));
+            if (hasLaterWrite || !listChangedParts(ticket, List.of(subject)).isEmpty()) {
                 return "the "
                         + subject.getKind().name().toLowerCase(Locale.ROOT).replace('_', ' ') + " change"
                         + (subject.getName().isEmpty() ? "" : " of '" + subject.getName() + "'")
@@ -85,7 +92,36 @@ public final class ChangeLedger {
         return null;
     }
 
+    /** Returns the parts of a row's {@code subjects} that have been changed since its time, and none for another change. */
+    public List<ChangeSubject> listChangedParts(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        return ticket.getFromTimetable()
+                ? subjects.stream()
+                        .flatMap(subject -> changeTimes.listChangedParts(subject, ticket.getStartMillis()).stream())
+                        .toList()
+                : List.of();
+    }
+
+    /** Removes the change times of periods before {@code endMillis}, for the kinds and markets of {@code subjects}. */
+    public void removeEndedPeriods(List<ChangeSubject> subjects, long endMillis) {
+        subjects.forEach(subject -> changeTimes.removePeriodsBefore(subject, endMillis));
+    }
+
+    public List<ChangeTime> exportChangeTimes(Set<String> marketIds) {
+        return changeTimes.listTimes().stream()
+                .filter(time -> marketIds.contains(time.getSubject().getName()))
+                .toList();
+    }
+
+    public void importChangeTimes(List<ChangeTime> exported) {
+        changeTimes.addTimes(exported);
+    }
+
     public void addRecord(ChangeRecord record) {
+        changeTimes.addRecord(record);
+        appendRecord(record);
+    }
+
+    private void appendRecord(ChangeRecord record) {
         records.add(record);
         recordsByTicketId.put(record.getTicket().getId(), record);
         for (ChangeSubject subject : record.getSubjectsList()) {
@@ -141,8 +177,7 @@ public final class ChangeLedger {
     private static boolean isLater(ChangeTicket executed, ChangeTicket candidate) {
         boolean hasLaterOrder = executed.getOrder() >= candidate.getOrder();
         if (candidate.getFromTimetable()) {
-            return hasLaterOrder
-                    || (!executed.getFromTimetable() && executed.getStartMillis() >= candidate.getStartMillis());
+            return hasLaterOrder;
         }
         if (executed.getClientId() == 0 || executed.getClientId() != candidate.getClientId()) {
             return hasLaterOrder || hasLaterStart(executed, candidate);

@@ -1,15 +1,21 @@
 package org.gridmarket.protocol.change;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
 import org.gridmarket.protocol.v1.OperationProto;
 
 /** Describes what a change overwrites. Changes with disjoint subjects may execute in any order. */
 public final class ChangeSubjects {
+
+    /** Bounds the size of an operation's record. */
+    private static final int MAX_SUBJECT_COUNT = 64;
 
     private ChangeSubjects() {}
 
@@ -19,7 +25,7 @@ public final class ChangeSubjects {
     }
 
     /** An operation that only adds to the network has no subject, because it can undo nothing. */
-    public static List<ChangeSubject> listSubjects(OperationProto.Operation operation) {
+    public static List<ChangeSubject> listSubjects(OperationProto.Operation operation, long slotMillis) {
         String marketId = operation.getMarketId();
         return switch (operation.getKindCase()) {
             case SET_LIMIT ->
@@ -31,15 +37,17 @@ public final class ChangeSubjects {
                                 operation.getSetLimit().getEndMillis() - 1));
             case SET_MARGIN -> List.of(createSubject(Kind.MARGIN, marketId));
             case SET_BASE_LOAD ->
-                coverValues(
+                coverPeriods(
                         Kind.BASE_LOAD,
                         marketId,
+                        BaseLoad.PERIOD_MILLIS,
                         operation.getSetBaseLoad().getLoadsList().stream()
                                 .mapToLong(OperationProto.BaseLoad::getStartMillis));
             case PUBLISH_SUPPLY ->
-                coverValues(
+                coverPeriods(
                         Kind.SUPPLY,
                         marketId,
+                        slotMillis,
                         operation.getPublishSupply().getSlotsList().stream()
                                 .mapToLong(OperationProto.SlotSupply::getStartMillis));
             case ENROL_DEVICES ->
@@ -55,6 +63,19 @@ public final class ChangeSubjects {
                         operation.getRemoveDevices().getDeviceIdsList().stream().mapToLong(Hashing::hashText));
             case CONFIGURE, ADD_MARKET, OPEN_MARKET, ADD_CHILD, KIND_NOT_SET -> List.of();
         };
+    }
+
+    /** Returns a subject for each run of consecutive periods. At the maximum count, the last covers all remaining runs. */
+    private static List<ChangeSubject> coverPeriods(
+            Kind kind, String marketId, long periodMillis, LongStream startsMillis) {
+        Deque<ChangeSubject.Builder> runs = new ArrayDeque<>();
+        startsMillis.sorted().forEachOrdered(startMillis -> {
+            if (runs.isEmpty() || (startMillis > runs.getLast().getLast() + 1 && runs.size() < MAX_SUBJECT_COUNT)) {
+                runs.add(createSubject(kind, marketId).toBuilder().setFirst(startMillis));
+            }
+            runs.getLast().setLast(startMillis + periodMillis - 1);
+        });
+        return runs.stream().map(ChangeSubject.Builder::build).toList();
     }
 
     private static List<ChangeSubject> coverValues(Kind kind, String marketId, LongStream values) {

@@ -95,6 +95,43 @@ class ChangeLedgerTest {
                 .isNull();
     }
 
+    @Test
+    void evictedChangeSupersedesARowAfterASnapshotAndAMove() {
+        execute(createTicket(1, 1000), createLimit("f", 10, 19));
+        for (int order = 2; order <= 101; order++) {
+            execute(createTicket(order, 2000), createLimit("f", 30, 39));
+        }
+        ChangeLedger destination = new ChangeLedger(ChangeLedgerState.getDefaultInstance(), 200);
+
+        destination.importChangeTimes(new ChangeLedger(ledger.captureState(), 200).exportChangeTimes(Set.of("f")));
+
+        assertThat(destination.listChangedParts(createRowTicket(1, 1000), createLimit("f", 0, 29)))
+                .isEqualTo(createLimit("f", 10, 19));
+        assertThat(destination.findConflict(createRowTicket(1, 1001), createLimit("f", 0, 29)))
+                .isNull();
+        assertThat(destination.captureState().getChangeTimesList()).hasSize(2);
+    }
+
+    @Test
+    void onlyTheStateOfAnEarlierReleaseTakesChangeTimesFromItsRecords() {
+        execute(createTicket(1, 1000), createLimit("f", 10, 19));
+        ledger.removeEndedPeriods(createLimit("f", 0, 0), 20);
+        ChangeLedgerState state = ledger.captureState();
+        ChangeLedgerState earlierState =
+                state.toBuilder().clearIncludesChangeTimes().build();
+
+        assertThat(new ChangeLedger(state, 200).captureState().getChangeTimesList())
+                .isEmpty();
+        assertThat(new ChangeLedger(earlierState, 200).findConflict(createRowTicket(2, 0), createLimit("f", 0, 29)))
+                .isNotNull();
+    }
+
+    private static ChangeTicket createRowTicket(long order, long timeMillis) {
+        return createTicket(order, timeMillis).toBuilder()
+                .setFromTimetable(true)
+                .build();
+    }
+
     private void execute(ChangeTicket ticket, List<ChangeSubject> subjects) {
         ledger.addRecord(ChangeRecord.newBuilder()
                 .setTicket(ticket)

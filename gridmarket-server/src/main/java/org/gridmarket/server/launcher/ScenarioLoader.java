@@ -1,12 +1,15 @@
 package org.gridmarket.server.launcher;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -17,22 +20,23 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.TimedOperation;
 import org.gridmarket.scenario.Timetable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Loads a scenario into a running cluster. Every step is idempotent, so an interrupted load is simply run again. */
 public final class ScenarioLoader {
-    /** Devices or half hours per batch. One batch is in flight while the next is read. */
+    /** Devices per batch. One batch is in flight while the next is read. */
     private static final int BATCH_ROW_COUNT = 250_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioLoader.class);
@@ -79,17 +83,22 @@ public final class ScenarioLoader {
         List<Operation.OnMarket> knownOperations = listKnownOperations(nowMillis);
         BatchSender sender = new BatchSender(client.getOperations());
         List<Operation.OnMarket> changes = new ArrayList<>();
+        List<Operation> openings = new ArrayList<>();
         scenario.forEachSetupOperation(operation -> {
             if (operation instanceof Operation.SetMargin margin) {
                 changes.add(margin);
-            } else {
+            } else if (operation instanceof Operation.OpenMarket) {
+                openings.add(operation);
+            } else if (!(operation instanceof Operation.SetBaseLoad)) {
                 sender.addOperation(operation);
             }
         });
         sender.finishBatches();
+        publishBaseLoad(client, nowMillis);
+        Futures.await(client.getOperations().applyAll(openings));
         // Supply opens slots, so their margins and limits must be in place first.
         knownOperations.stream().filter(Operation.SetLimit.class::isInstance).forEach(changes::add);
-        applyRows(client, changes, createTimetable(nowMillis));
+        applyRows(client, changes, createTimetable(nowMillis)::findTimeMillis);
         publishSupply(client, nowMillis);
         monitor.awaitQuotes(knownOperations.stream()
                 .filter(operation -> opensSlot(operation, scenario.getParameters(), nowMillis))
@@ -101,33 +110,59 @@ public final class ScenarioLoader {
         return true;
     }
 
-    /** Publishes the base load, and then the supply known at the cluster's present time, over a loaded cluster's values. A slot whose supply an operator has changed since its row's time keeps that change. */
+    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. */
     public void publishForecasts(GridClient client) {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
-        BatchSender sender = new BatchSender(client.getOperations());
-        for (NetworkNode node : scenario.getNetwork().getNodes()) {
-            List<BaseLoad> loads = scenario.getBaseLoad(node.id());
-            if (!loads.isEmpty()) {
-                sender.addOperation(new Operation.SetBaseLoad(node.id(), loads));
-            }
-        }
         // Supply opens slots, so their base load must be in place first.
-        sender.finishBatches();
+        publishBaseLoad(client, nowMillis);
         publishSupply(client, nowMillis);
+    }
+
+    /** The rows have no time of their own. They take that of the first supply publication when their content is first loaded. */
+    private void publishBaseLoad(GridClient client, long nowMillis) {
+        Iterable<Operation.SetBaseLoad> forecasts = FluentIterable.from(
+                        scenario.getNetwork().getNodes())
+                .transform(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
+                .filter(forecast -> !forecast.loads().isEmpty());
+        if (Iterables.isEmpty(forecasts)) {
+            return;
+        }
+        BaseLoadFile file = BaseLoadFile.newBuilder()
+                .setContentHash(Streams.stream(forecasts)
+                        .mapToLong(ScenarioLoader::hashForecast)
+                        .sum())
+                .setTimeMillis(scenario.getTimedOperations().stream()
+                        .filter(entry -> entry.operation() instanceof Operation.PublishSupply)
+                        .mapToLong(TimedOperation::timeMillis)
+                        .reduce(nowMillis, Math::min))
+                .build();
+        long timeMillis = Futures.await(client.callAnyNode(ControlGrpc.getRegisterBaseLoadFileMethod(), file))
+                .getTimeMillis();
+        applyRows(client, forecasts, forecast -> timeMillis);
+    }
+
+    private static long hashForecast(Operation.SetBaseLoad forecast) {
+        long idHash = Hashing.hashText(forecast.marketId());
+        return forecast.loads().stream()
+                .mapToLong(load -> Hashing.combine(Hashing.combine(idHash, load.startMillis()), load.watts()))
+                .sum();
     }
 
     private void publishSupply(GridClient client, long nowMillis) {
         List<Operation.OnMarket> publications = listKnownOperations(nowMillis).stream()
                 .filter(Operation.PublishSupply.class::isInstance)
                 .toList();
-        applyRows(client, publications, createTimetable(nowMillis));
+        applyRows(client, publications, createTimetable(nowMillis)::findTimeMillis);
     }
 
-    /** Applies {@code operations}, which must not overlap, and warns of each value that an operator's later change keeps. */
-    private static void applyRows(GridClient client, List<Operation.OnMarket> operations, Timetable timetable) {
-        for (List<Operation.OnMarket> batch : Lists.partition(operations, MAX_CONCURRENT_CALLS)) {
+    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. */
+    private static void applyRows(
+            GridClient client,
+            Iterable<? extends Operation.OnMarket> operations,
+            ToLongFunction<Operation.OnMarket> timeFunction) {
+        for (List<? extends Operation.OnMarket> batch : Iterables.partition(operations, MAX_CONCURRENT_CALLS)) {
             List<CompletableFuture<List<Operation.OnMarket>>> calls = batch.stream()
-                    .map(operation -> client.getOperations().applyFromTimetable(operation, timetable::findTimeMillis))
+                    .map(operation -> client.getOperations().applyFromTimetable(operation, timeFunction))
                     .toList();
             calls.forEach(call -> Futures.await(call).stream()
                     .map(Timetable::describeOmission)
@@ -246,11 +281,8 @@ public final class ScenarioLoader {
         }
 
         private static int countRows(Operation operation) {
-            if (operation instanceof Operation.EnrolDevices enrolment) {
-                return enrolment.devices().size();
-            }
-            return operation instanceof Operation.SetBaseLoad baseLoad
-                    ? baseLoad.loads().size()
+            return operation instanceof Operation.EnrolDevices enrolment
+                    ? enrolment.devices().size()
                     : 1;
         }
     }

@@ -3,7 +3,6 @@ package org.gridmarket.server.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.change.ChangeTickets;
@@ -38,7 +37,6 @@ class EvictedChangeTest {
     }
 
     @Test
-    @ExpectedFailure("the record keeps no subject of an evicted change")
     void rowForAChangedMarketIsSuperseded() {
         assertThat(ledger.findConflict(rowTicket, listSubjects("market-1"))).isNotNull();
     }

@@ -190,7 +190,8 @@ public final class ShardHandoff {
         long settledBeforeMillis = output.flushSettlement();
         HandoffPackage.Builder contents = HandoffPackage.newBuilder()
                 .setSettledBeforeMillis(settledBeforeMillis)
-                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())));
+                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())))
+                .addAllChangeTimes(changes.exportChangeTimes(Set.copyOf(move.getMarketIdsList())));
         MoveRecord.Builder record = contents.getRecordBuilder()
                 .setMove(move.toBuilder().setSourcePosition(output.getHistoryPosition()))
                 .setQuoteVersion(queries.getQuoteVersion());
@@ -266,6 +267,7 @@ public final class ShardHandoff {
                 .build());
         marketImport.commit();
         changes.importRecords(contents.getChangesList());
+        changes.importChangeTimes(contents.getChangeTimesList());
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
         adjustments.subtractRows(contents.getOpenRowsList());
         output.raiseSettledBeforeMillis(contents.getSettledBeforeMillis());
