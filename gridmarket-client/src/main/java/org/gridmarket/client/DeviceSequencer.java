@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * Sends the commands whose feeder or sequence must first be looked up. Each device has one such command in flight and
  * the others wait in order, so a command that consumes no sequence never leaves a gap for its successors.
  *
- * <p>Sequences are not cached. Another writer may have used a cached one for an equal command, and the market would then
- * answer with that old decision.
+ * <p>Another writer may use the same sequence for an equal command. A random submission id keeps the market from answering
+ * with that writer's decision.
  */
 final class DeviceSequencer {
 
     /** How often a command takes a new sequence because another writer has used the device's. */
     private static final int MAX_RENUMBERINGS = 8;
+
+    /** An id below this takes five bytes in the log and in the history. */
+    private static final long SUBMISSION_ID_BOUND = 1L << 35;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
      * A command for the sequencer.
@@ -88,8 +94,15 @@ final class DeviceSequencer {
 
     private void send(Submission submission, String feederId, long sequence, int renumberings) {
         Command draft = submission.command();
+        long submissionId = submission.numbered() ? draft.submissionId() : RANDOM.nextLong(1, SUBMISSION_ID_BOUND);
         Command command = new Command(
-                draft.deviceId(), sequence, draft.action(), draft.orderId(), draft.terms(), draft.quoteVersion());
+                draft.deviceId(),
+                sequence,
+                draft.action(),
+                draft.orderId(),
+                draft.terms(),
+                draft.quoteVersion(),
+                submissionId);
         router.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
             boolean wrongSequence =
                     result instanceof CommandResult.Gap || result instanceof CommandResult.PayloadConflict;

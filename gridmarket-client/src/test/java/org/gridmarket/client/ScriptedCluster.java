@@ -188,12 +188,19 @@ final class ScriptedCluster implements AutoCloseable {
                         result.addUndecidedBuilder().setIndex(index).setPayloadConflict(true);
                 history.stream()
                         .map(ByteString::copyFrom)
-                        .filter(event ->
-                                command.equals(DecodedEvent.decode(event).getCommand()))
+                        .filter(event -> isDecisionOf(DecodedEvent.decode(event), command))
                         .forEach(repeat::setRepeatedDecision);
             }
         }
         return result.setDecisions(readHistory(startPosition));
+    }
+
+    private static boolean isDecisionOf(DecodedEvent event, Command command) {
+        Command original = event.getCommand();
+        return original != null
+                && original.deviceId().equals(command.deviceId())
+                && original.sequence() == command.sequence()
+                && event.isDecisionOf(command);
     }
 
     private EventBatch.Builder readHistory(long fromPosition) {

@@ -13,6 +13,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SERVICE_LEVEL_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SIDE_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.SUBMISSION_ID_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import org.gridmarket.core.InvalidInputException;
@@ -80,6 +81,7 @@ public final class CommandBatchReader {
         long sequence = 0;
         long actionNumber = 0;
         long quoteVersion = 0;
+        long submissionId = 0;
         TermFields terms = new TermFields();
         while (reader.hasRemaining()) {
             switch (reader.readFieldNumber()) {
@@ -88,6 +90,7 @@ public final class CommandBatchReader {
                 case ACTION_FIELD_NUMBER -> actionNumber = reader.readVarintField();
                 case ORDER_ID_FIELD_NUMBER -> orderId = reader.readStringField();
                 case QUOTE_VERSION_FIELD_NUMBER -> quoteVersion = reader.readVarintField();
+                case SUBMISSION_ID_FIELD_NUMBER -> submissionId = reader.readVarintField();
                 case SIDE_FIELD_NUMBER -> terms.side = reader.readVarintField();
                 case ENERGY_WH_FIELD_NUMBER -> terms.energyWh = reader.readVarintField();
                 case EARLIEST_START_OFFSET_MILLIS_FIELD_NUMBER ->
@@ -103,7 +106,14 @@ public final class CommandBatchReader {
             }
         }
         Action action = EnumCodec.ACTION.decode(actionNumber);
-        return new Command(deviceId, sequence, action, orderId, terms.isEmpty() ? null : terms.toTerms(), quoteVersion);
+        return new Command(
+                deviceId,
+                sequence,
+                action,
+                orderId,
+                terms.isEmpty() ? null : terms.toTerms(),
+                quoteVersion,
+                submissionId);
     }
 
     /** The fields of {@link OrderTerms} before validation. */

@@ -13,6 +13,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SERVICE_LEVEL_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SIDE_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.SUBMISSION_ID_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class CommandBatchWriter {
             writeTerms(terms);
         }
         writer.writeVarintField(QUOTE_VERSION_FIELD_NUMBER, command.quoteVersion());
+        writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
         writer.endNested(contentOffset);
     }
 

@@ -14,6 +14,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.REFUSAL_REASON_F
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.RELEASE_MARGINS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.STATUS_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SUBMISSION_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBER;
 
@@ -105,9 +106,19 @@ public final class DecodedEvent implements DeviceEvent {
         return getFields().timeMillis;
     }
 
+    /** The command has no submission id, so it equals one that is built from the same request. */
     @Override
     public @Nullable Command getCommand() {
         return getFields().command;
+    }
+
+    /** Returns whether {@code command}, which has the device and sequence of the decided one, is a retry of it. */
+    public boolean isDecisionOf(Command command) {
+        Command original = getCommand();
+        return original != null
+                && original.computeFingerprint() == command.computeFingerprint()
+                && (command.submissionId() == Command.NO_SUBMISSION_ID
+                        || command.submissionId() == getFields().submissionId);
     }
 
     @Override
@@ -242,6 +253,7 @@ public final class DecodedEvent implements DeviceEvent {
         private long pendingReleaseWh;
         private long quoteVersion;
         private int quoteAgeMillis;
+        private long submissionId;
 
         Fields(WireReader reader) {
             long typeNumber = 0;
@@ -268,6 +280,7 @@ public final class DecodedEvent implements DeviceEvent {
                     case COMMAND_FIELD_NUMBER -> packedCommand = reader.readNestedField();
                     case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
                     case RELEASE_MARGINS_FIELD_NUMBER -> packedMargins = reader.readNestedField();
+                    case SUBMISSION_ID_FIELD_NUMBER -> submissionId = reader.readVarintField();
                     default -> reader.skipField();
                 }
             }

@@ -14,6 +14,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.REFUSAL_REASON_F
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.RELEASE_MARGINS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.STATUS_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.SUBMISSION_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBER;
 
@@ -44,6 +45,9 @@ public final class EventEncoder {
             PackedChanges.write(event, originMillis, writer);
             writer.endNested(contentOffset);
             writeReleaseMargins(event);
+        }
+        if (command != null) {
+            writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
         }
         return writer.getLength();
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the device's number for this command; the first is 1
  * @param terms the order's new terms; null exactly when {@code action} is a cancel
  * @param quoteVersion the quote at which the order must fill whole, or {@link #NO_QUOTE}
+ * @param submissionId tells this command's retries from an equal command of another writer, or {@link #NO_SUBMISSION_ID}
  */
 public record Command(
         String deviceId,
@@ -18,8 +19,10 @@ public record Command(
         Action action,
         String orderId,
         @Nullable OrderTerms terms,
-        long quoteVersion) {
+        long quoteVersion,
+        long submissionId) {
     public static final long NO_QUOTE = 0;
+    public static final long NO_SUBMISSION_ID = 0;
 
     public Command {
         Limits.checkId("device id", deviceId);
@@ -30,6 +33,16 @@ public record Command(
             throw new InvalidInputException(
                     terms == null ? "a place or amend command needs order terms" : "a cancel takes no order terms");
         }
+    }
+
+    public Command(
+            String deviceId,
+            long sequence,
+            Action action,
+            String orderId,
+            @Nullable OrderTerms terms,
+            long quoteVersion) {
+        this(deviceId, sequence, action, orderId, terms, quoteVersion, NO_SUBMISSION_ID);
     }
 
     /** Returns a hash of the payload, which tells a repeat from another command with the same sequence. */

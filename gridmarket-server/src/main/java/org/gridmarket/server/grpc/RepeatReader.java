@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.UndecidedCommand;
@@ -64,8 +63,7 @@ final class RepeatReader {
             return answer.setDecisionUnavailable(String.valueOf(exception.getMessage()))
                     .build();
         }
-        Command original = Objects.requireNonNull(DecodedEvent.decode(decision).getCommand());
-        return original.computeFingerprint() == command.computeFingerprint()
+        return DecodedEvent.decode(decision).isDecisionOf(command)
                 ? answer.setRepeatedDecision(decision).build()
                 : answer.setPayloadConflict(true).build();
     }
