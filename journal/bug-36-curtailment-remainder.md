@@ -6,3 +6,13 @@
 - **Fix:** `Curtailer` treats such a remainder as a waiting curtailment, so the ancestors curtail the flow that relies on it. With no headroom in either direction, it is curtailed together with the feeder's opposite fills.
 - **Test:** `MinimumPowerAllowanceTest.nettedCurtailmentLeavesNoFillBelowTheMinimum`, which fails without the fix, and a new check in `ProgressChecker`.
 - **Cost:** Others lose up to one more minimum power. The remainder lasts for the turns that remove it, and its ancestors' changes stay pending meanwhile. Where no turn is safe, it stays, as any other excess does.
+
+## Remainders that stayed
+
+Two seeds of `FaultSimulationTest` showed the first case, and reading the code the others. Each test is in `MinimumPowerAllowanceTest`, and fails without the fix.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A part-slot fill on the same feeder held the headroom. It yielded to an excess, but not to a remainder | It yields to both | `remainderIsCurtailedWithThePartSlotFillThatReliesOnIt` |
+| The feeder's own capacity had no room, which no ancestor can grant | That part is curtailed together with the opposite fills | `remainderIsCurtailedWithTheLocalBuyThatReliesOnIt` |
+| No fill of an order with a pending release counted as a remainder | `Curtailer` records the rows in which it has left one | `curtailmentLeavesNoFillBelowTheMinimumOfAnOrderWithAPendingRelease` |

@@ -1,21 +1,24 @@
-# An excess is not curtailed in a few simulation seeds (open)
+# An excess was not curtailed in 11 of 100,000 simulation seeds
 
 - **Found by** `FaultSimulationTest`, with seeds 1 to 25,000 of each workload.
-- **Symptom.** After the faults have healed, a market keeps an excess beyond the timeout of `CHANGES_BECOME_EFFECTIVE`. The same run found the other violations below.
-- **Cause.** Not confirmed. In seed 113 of a development build, a parent was told to cut below zero and lowered the target of no child. The code of
-  bug 28 in `TargetPlanner` is suspected. That seed passes since an unrelated change shifted its trades, which is no fix. The other kinds are not traced.
-- **Tests.** `FailingSeedsTest` has five expected failures.
+- **Symptom.** After the faults had healed, a market kept an excess beyond the timeout of `CHANGES_BECOME_EFFECTIVE`.
+- **Tests.** Each test below fails without its fix.
+- **Cost.** A parent clears a row in every tick while its children's floors exceed the curtailment limit. The third fix curtails every
+  fill of one direction in the slot.
 
-| Workload | Violation | Seeds |
+| Cause | Fix | Test |
 |---|---|---|
-| `STANDARD` | `NO_IDLE_HEADROOM` | 870, 11497, 23045 |
-| `STANDARD` | `CURTAILMENTS_END` | 8945 |
-| `STANDARD` | `CHANGES_BECOME_EFFECTIVE` | 15552, 17625, 21964, 23232 |
-| `STANDARD` | Deferred command | 18780 |
-| `OVERLOAD` | `NO_IDLE_HEADROOM` | 775, 5277, 5349, 5722, 6035, 7017, 14413, 14849, 15218, 22815 |
-| `MINIMUM_POWER` | `CHANGES_BECOME_EFFECTIVE` | 997, 8580, 10189, 21964 |
-| `MINIMUM_POWER` | `NO_IDLE_HEADROOM` | 4330, 8125, 16542, 23045 |
-| `MINIMUM_POWER` | `CURTAILMENTS_END` | 13671, 19589 |
-| `TIGHT` | `NO_IDLE_HEADROOM` | 965, 5434, 14024, 15954, 17149, 18010, 20019 |
-| `TIGHT` | `CHANGES_BECOME_EFFECTIVE` | 11023, 12237, 24017 |
-| `TIGHT` | `ORDER_TERMS` | 21680 |
+| A parent planned a cut below zero while a child's link was stale, and so cut nothing. A link can become fresh without a changed row, and only a market with an excess of its own planned again (7 seeds) | `Clearing` keeps such a row scheduled | `FirmFlowTest.cutBelowZeroReachesAFeederThatWasCutOff` |
+| The same in reverse, found by reading: an ancestor counted on the cut of a feeder that was cut off from its substation | Under a mandatory target, `LOWEST_FLOOR` leaves out cut-off children | `FirmFlowTest.ancestorsDeratingDoesNotWaitForBronzeBesideASellerOnACutOffFeeder` |
+| With limits of zero, the opposite capacity equals the relief that a negative capacity needs. No turn was possible, and the row was not drained (2 seeds) | A deadlock there signals `CURTAIL_ALL` | `NegativeCapacityTest.rowIsDrainedWhereTheOppositeLimitCarriesExactlyTheRelief` |
+| A deadlocked parent requested allowance up to zero, although its confirmed negative capacity let it pass none on. Its sibling needed that allowance (1 seed) | `SummaryWriter.capFloor` uses the capacity of a turn | `NegativeCapacityTest.headroomThatANegativeCapacityCannotUseGoesToASibling` |
+
+## Errors of the checker
+
+- In the eleventh seed the markets were curtailing in the largest safe turns, of 22 W. An ancestor's two limits set that size, and
+  `ProgressChecker` computed it only from the path of each direction.
+- One seed of `CURTAILMENTS_END` took safe turns of 13 W. The checker expected none, because it counts every pending forecast as confirmed.
+- `dependsOnRelief` waived progress in any slot with netted fills below a negative capacity, even without an excess. Now the waiver
+  needs an excess at an ancestor whose two capacities exclude each other.
+- An order with any pending release was exempt from the minimum power, and cancelled orders were not checked. Now only an amendment
+  exempts a fill, and only until a curtailment cuts it.

@@ -184,16 +184,9 @@ public final class Boundary {
         return capByAllowance(row, capacity.getWatts(row));
     }
 
-    /**
-     * Returns the exposure up to which a curtailment in the other direction may remove relief. Relief must cover a confirmed
-     * negative capacity unless the row is {@linkplain Allocator#isDrained drained}.
-     */
+    /** Returns the exposure up to which a curtailment in the other direction may remove relief. */
     public long getTurnLimit(int row, boolean drained) {
-        long watts = capacity.getWatts(row);
-        if (watts < 0) {
-            watts = drained ? 0 : IntegerMath.clamp(capacity.getConfirmedWatts(row), watts, 0);
-        }
-        return capByAllowance(row, watts);
+        return capByAllowance(row, capacity.getTurnWatts(row, drained));
     }
 
     /** Returns the turn limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
@@ -219,12 +212,15 @@ public final class Boundary {
         if (recoveryPhase == RecoveryPhase.RECONCILING) {
             ownLimit = Math.min(Math.max(0, getAllowance(row)), capacity.getWatts(row));
         }
-        boolean mandatory = (rows.get(row, Row.TERMS) & Signal.MANDATORY) != 0;
-        if (!mandatory) {
+        if (!isTargetMandatory(row)) {
             return ownLimit;
         }
         int target = getTarget(row);
         return Math.min(ownLimit, Math.max(target, mustCurtailBelowZero(row) ? capLowestFloor(row, target) : 0));
+    }
+
+    public boolean isTargetMandatory(int row) {
+        return (rows.get(row, Row.TERMS) & Signal.MANDATORY) != 0;
     }
 
     public boolean mustCurtailBelowZero(int row) {

@@ -92,6 +92,18 @@ public final class Capacity {
     }
 
     /**
+     * Returns the capacity for a curtailment that removes relief from {@code row}. Relief must cover a confirmed negative capacity
+     * unless the row is {@linkplain Allocator#isDrained drained}.
+     */
+    public long getTurnWatts(int row, boolean drained) {
+        long watts = getWatts(row);
+        if (watts >= 0) {
+            return watts;
+        }
+        return drained ? 0 : IntegerMath.clamp(getConfirmedWatts(row), watts, 0);
+    }
+
+    /**
      * Returns up to one curtailment step of the capacity that {@code row} has without the changes that this market has yet
      * to confirm. Otherwise a change could remove the headroom that its own curtailments need.
      *

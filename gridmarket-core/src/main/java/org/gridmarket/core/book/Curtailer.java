@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
@@ -8,6 +9,7 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
@@ -36,7 +38,9 @@ final class Curtailer {
     private final Schedule schedule;
     private boolean due;
     private boolean blocked;
-    private boolean hasRemainder;
+
+    /** The rows in which a curtailment has left a remainder. */
+    private final BitSet remainderRows = new BitSet();
 
     Curtailer(Book book, Trader trader) {
         this.book = book;
@@ -64,25 +68,18 @@ final class Curtailer {
                 curtailCrossed(Horizon.toOppositeRow(row), crossedWatts);
             }
         }
-        if (hasRemainder) {
+        if (hasRemainder()) {
             crossRemainders();
         }
-        RankedOrders holders = book.workspace.rankedOrders;
-        holders.select(book, order -> orders.isLive(order) && holdsExcess(order));
-        for (int index = holders.size() - 1; index >= 0; index--) {
-            int order = holders.get(index);
-            curtailOrder(order, fill -> trader.reduce(order, fill, getExcessWatts(order, fill), FillKind.CURTAILMENT));
-        }
-        long[] remainderWatts = new long[horizon.getRowCount()];
-        List<Remainder> remainders = listRemainders();
-        remainders.forEach(remainder -> remainderWatts[remainder.row()] += remainder.watts());
-        hasRemainder = !remainders.isEmpty();
+        curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
+        long[] remainderWatts = sumRemainderWatts(listRemainders());
         blocked = false;
         for (int row = 0; row < horizon.getRowCount(); row++) {
             int remainingWatts = row < horizon.getFirstTradingRow()
                     ? 0
                     : IntegerMath.saturate(Math.max(getOwnExcessWatts(row), remainderWatts[row]));
             blocked |= remainingWatts > 0;
+            remainderRows.set(row, remainingWatts > 0 && remainderWatts[row] > 0);
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
                 book.markRowChanged(Horizon.toOppositeRow(row));
                 book.offers.refresh(Horizon.toSlot(row));
@@ -91,8 +88,27 @@ final class Curtailer {
         return true;
     }
 
+    private void curtailExcess(long[] remainderWatts) {
+        RankedOrders holders = book.workspace.rankedOrders;
+        holders.select(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
+        for (int index = holders.size() - 1; index >= 0; index--) {
+            int order = holders.get(index);
+            curtailOrder(
+                    order,
+                    fill -> trader.reduce(
+                            order, fill, getExcessWatts(order, fill, remainderWatts), FillKind.CURTAILMENT));
+        }
+    }
+
+    /** Returns the power of {@code remainders} by row. */
+    private long[] sumRemainderWatts(List<Remainder> remainders) {
+        long[] watts = new long[horizon.getRowCount()];
+        remainders.forEach(remainder -> watts[remainder.row()] += remainder.watts());
+        return watts;
+    }
+
     boolean hasRemainder() {
-        return hasRemainder;
+        return !remainderRows.isEmpty();
     }
 
     private List<Remainder> listRemainders() {
@@ -102,8 +118,7 @@ final class Curtailer {
                 book.readSchedule(order);
                 for (int fill = 0; fill < schedule.size(); fill++) {
                     if (isRemainder(order, fill)) {
-                        int row = Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
-                        remainders.add(new Remainder(order, row, schedule.getWatts(fill)));
+                        remainders.add(new Remainder(order, getRow(order, fill), schedule.getWatts(fill)));
                     }
                 }
             }
@@ -111,18 +126,30 @@ final class Curtailer {
         return remainders;
     }
 
-    /** Where no turn is possible, curtails each remainder together with as much of the feeder's opposite fills. */
+    private int getRow(int order, int fill) {
+        return Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
+    }
+
+    /**
+     * Curtails each remainder together with as much of the feeder's opposite fills: all of it where no turn is possible, and
+     * otherwise the part for which the feeder's own capacity has no room.
+     */
     private void crossRemainders() {
         for (Remainder remainder : listRemainders()) {
             int order = remainder.order();
             int row = remainder.row();
+            int oppositeRow = Horizon.toOppositeRow(row);
             // An earlier remainder may have crossed this one.
-            long watts = Math.min(
-                    book.readSchedule(order).getReliefWatts(getStartSecond(row)),
-                    book.positions.getReliefWatts(Horizon.toOppositeRow(row)));
-            if (watts > 0 && book.offers.findCrossingSlot(Horizon.toSlot(row)) == Horizon.toSlot(row)) {
+            long watts = book.readSchedule(order).getReliefWatts(getStartSecond(row));
+            long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
+            if (book.offers.findCrossingSlot(Horizon.toSlot(row)) != Horizon.toSlot(row)) {
+                long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
+                watts -= Math.max(0, book.boundary.getCapacity().getWatts(oppositeRow) - flowWatts);
+            }
+            watts = Math.min(watts, oppositeWatts);
+            if (watts > 0) {
                 curtailCrossed(order, row, watts);
-                curtailCrossed(Horizon.toOppositeRow(row), watts);
+                curtailCrossed(oppositeRow, watts);
             }
         }
     }
@@ -131,11 +158,11 @@ final class Curtailer {
         return Math.max(horizon.getStartSecond(Horizon.toSlot(row)), horizon.getTradingSecond());
     }
 
-    /** After an amendment that raises the minimum, such a fill is a pending release, which curtails no one else. */
+    /** A fill below the minimum that an amendment has raised is only a pending release, which curtails no one else. */
     private boolean isRemainder(int order, int fill) {
         return schedule.givesRelief(fill)
                 && orders.isBelowMinimum(order, schedule.getWatts(fill))
-                && !orders.isReleasePending(order);
+                && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)));
     }
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
@@ -197,9 +224,9 @@ final class Curtailer {
     }
 
     /** A fill that gives no relief must also yield the headroom that a curtailment in the other direction waits for. */
-    private long getExcessWatts(int order, int fill) {
-        int slot = horizon.getSlot(schedule.getStart(fill));
-        int row = Horizon.toRow(slot, orders.getDirection(order));
+    private long getExcessWatts(int order, int fill, long[] remainderWatts) {
+        int row = getRow(order, fill);
+        int slot = Horizon.toSlot(row);
         if (row < horizon.getFirstTradingRow()) {
             return 0;
         }
@@ -213,13 +240,15 @@ final class Curtailer {
         long watts = (long) book.positions.getWatts(row)
                 - schedule.getPartSlotPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
                 + schedule.getWatts(fill);
-        return getWattsAboveLimit(row, watts + (blocked ? getOwnExcessWatts(Horizon.toOppositeRow(row)) : 0));
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long awaitedWatts = blocked ? Math.max(getOwnExcessWatts(oppositeRow), remainderWatts[oppositeRow]) : 0;
+        return getWattsAboveLimit(row, watts + awaitedWatts);
     }
 
-    private boolean holdsExcess(int order) {
+    private boolean holdsExcess(int order, long[] remainderWatts) {
         orders.loadSchedule(order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
-            if (getExcessWatts(order, fill) > 0) {
+            if (getExcessWatts(order, fill, remainderWatts) > 0) {
                 return true;
             }
         }
@@ -232,7 +261,13 @@ final class Curtailer {
         int fillCount = schedule.size();
         boolean curtailed = false;
         for (int fill = fillCount - 1; fill >= 0; fill--) {
-            curtailed |= curtailFill.applyAsLong(fill) > 0;
+            int row = getRow(order, fill);
+            int heldWatts = schedule.getWatts(fill);
+            long cutWatts = curtailFill.applyAsLong(fill);
+            curtailed |= cutWatts > 0;
+            if (cutWatts > 0 && orders.isBelowMinimum(order, heldWatts - cutWatts)) {
+                remainderRows.set(row);
+            }
         }
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
         if (curtailed) {
@@ -242,9 +277,15 @@ final class Curtailer {
         }
     }
 
+    void closeSlot() {
+        Bits.shiftDown(remainderRows, Horizon.ROWS_PER_SLOT);
+    }
+
     void transfer(Codec codec) {
         due = codec.transfer(due);
         blocked = codec.transfer(blocked);
-        hasRemainder = codec.getVersion() > 2 && codec.transfer(hasRemainder);
+        if (codec.getVersion() > 2) {
+            codec.transferBits(remainderRows);
+        }
     }
 }

@@ -215,6 +215,7 @@ public final class Feeder implements Allocator {
 
         book.offers.closeSlot();
         book.closeSlot();
+        curtailer.closeSlot();
         curveBuilder.closeSlot();
         reliefQuoter.closeSlot();
         releaser.retryAll();

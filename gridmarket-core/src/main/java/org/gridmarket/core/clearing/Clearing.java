@@ -257,8 +257,9 @@ public final class Clearing implements Allocator {
         }
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
+            // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
+            rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
         }
-        rowsToReport.clear();
         schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {

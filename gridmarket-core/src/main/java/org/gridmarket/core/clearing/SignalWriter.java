@@ -43,9 +43,13 @@ final class SignalWriter {
 
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
     boolean hasOutdatedTerms(int row, Curve sum) {
-        return sum.get(Summary.FLOOR) > escrow.getCurtailmentLimit(row)
+        return exceedsCurtailmentLimit(row)
                 || (children.length > 0
                         && computeTerms(row, sum) != children[0].getLink().getOutgoing(row, Signal.TERMS));
+    }
+
+    boolean exceedsCurtailmentLimit(int row) {
+        return sums.get(row, Summary.FLOOR) > escrow.getCurtailmentLimit(row);
     }
 
     /** Sets the children's targets and terms. {@code hasReleases} says whether allowance has returned since the last grants. */
@@ -154,7 +158,10 @@ final class SignalWriter {
             return false;
         }
         int oppositeRow = Horizon.toOppositeRow(row);
-        boolean canCarryRelief = boundary.getCurtailmentLimit(oppositeRow) >= -capacityWatts;
+        long oppositeLimit = boundary.getCurtailmentLimit(oppositeRow);
+        // If the opposite row carries exactly the relief, no turn is possible until this row is drained.
+        boolean canCarryRelief =
+                oppositeLimit > -capacityWatts || (oppositeLimit == -capacityWatts && !deadlocks.isDeadlocked(row));
         return !canCarryRelief
                 || (planner.sumLowestFloors(row) > capacityWatts && hasCurtailmentCause(row, capacityWatts));
     }

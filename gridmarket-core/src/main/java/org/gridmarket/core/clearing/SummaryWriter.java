@@ -35,6 +35,9 @@ final class SummaryWriter {
         }
         sum.add(Summary.REQUIRED_RELIEF, escrow.computeRequiredRelief(row) - sum.get(Summary.REQUIRED_RELIEF));
         capFloor(row, sum);
+        if (boundary.isTargetMandatory(row)) {
+            excludeCutOffChildren(row, sum);
+        }
         sum.applyCapacity(boundary, row);
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
@@ -64,13 +67,25 @@ final class SummaryWriter {
     private void capFloor(int row, Curve sum) {
         long floor = sum.get(Summary.FLOOR);
         Capacity capacity = boundary.getCapacity();
-        long retainedWatts = sum.get(Summary.DEADLOCK_COUNT) > 0
-                ? capacity.getRetainedWatts(row, escrow.computeRequiredRelief(Horizon.toOppositeRow(row)))
-                : 0;
-        long capacityWatts = Math.max(0, Math.max(capacity.getWatts(row), retainedWatts));
+        long capacityWatts = Math.max(0, capacity.getWatts(row));
+        if (sum.get(Summary.DEADLOCK_COUNT) > 0) {
+            capacityWatts = Math.max(
+                    capacity.getTurnWatts(row, escrow.isDrained(row)),
+                    capacity.getRetainedWatts(row, escrow.computeRequiredRelief(Horizon.toOppositeRow(row))));
+        }
         if (floor > capacityWatts) {
             long committedWatts = Math.max(escrow.sumAllowances(row), sum.get(Summary.POSITION));
             sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
+        }
+    }
+
+    /** A cut-off child is not cut below zero, so the ancestor that counts on such a cut must make it elsewhere. */
+    private void excludeCutOffChildren(int row, Curve sum) {
+        for (Child child : children) {
+            if (!child.getLink().isFresh()) {
+                long watts = Math.min(0, child.getSummary(row, Summary.POSITION));
+                sum.add(Summary.LOWEST_FLOOR, watts - child.getSummary(row, Summary.LOWEST_FLOOR));
+            }
         }
     }
 

@@ -7,6 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
+import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
@@ -91,6 +93,45 @@ class FirmFlowTest {
         assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(3000);
     }
 
+    /** The feeder "right" still counts as reachable when the derating arrives after 0 ticks, and as cut off after 20. */
+    @ParameterizedTest
+    @CsvSource({"a, 0", "a, 20", "e, 0", "e, 20"})
+    void ancestorsDeratingDoesNotWaitForBronzeBesideASellerOnACutOffFeeder(String goldDeviceId, int tickCount) {
+        TestGrid grid = createTreeWithOffsetBronze();
+        grid.place(goldDeviceId, buy(3500).withLevel(ServiceLevel.GOLD));
+        grid.setLimits("gsp", 7000, 300_000);
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("right");
+        grid.runTicks(tickCount);
+
+        grid.apply(new Operation.SetLimit("gsp", toSlotMillis(1), toSlotMillis(2), 3000, 300_000));
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(3000);
+    }
+
+    @Test
+    void cutBelowZeroReachesAFeederThatWasCutOff() {
+        TestGrid grid = createTreeWithOffsetBronze();
+        setBaseLoad(grid, "gsp", 5000);
+        grid.setLimits("gsp", 5000, 300_000);
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("right");
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 2000, 300_000);
+        grid.runPriceRounds();
+
+        // The feeder's replies arrive too late to make the link fresh, and later heartbeats change no row.
+        grid.getNetwork().setPolicy(message -> List.of(message.senderId().equals("right") ? 8000 : 0));
+        grid.runTicks(120);
+        grid.getNetwork().clearFaults();
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(-3000);
+    }
+
     @ParameterizedTest
     @CsvSource({"100000, 3500, 1500", "1000, 2000, 3000"})
     void bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows(long importWatts, long goldWh, long bronzeWh) {
@@ -141,6 +182,19 @@ class FirmFlowTest {
 
         assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(7000);
         grid.finishAudit();
+    }
+
+    /** Returns a tree in which a sell offsets 7 kW of bronze on "right", with a third feeder for "e" directly below "gsp". */
+    private static TestGrid createTreeWithOffsetBronze() {
+        TestGrid grid = GridBuilder.describeTree(300_000, 300_000, 100_000)
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .assignShards(5)
+                .build();
+        grid.place("d", sell(3500));
+        grid.place("c", buy(3500).withLevel(ServiceLevel.BRONZE));
+        return grid;
     }
 
     /** Returns a 10 kW substation with 13 kW of base load. */

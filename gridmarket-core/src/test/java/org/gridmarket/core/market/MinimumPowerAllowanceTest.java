@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -13,6 +14,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,61 @@ class MinimumPowerAllowanceTest {
         assertThat(List.of(grid.getFlowWatts("left", 1), grid.getFlowWatts("right", 1)))
                 .containsExactly(0L, 4000L);
         assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        grid.finishAudit();
+    }
+
+    @Test
+    void curtailmentLeavesNoFillBelowTheMinimumOfAnOrderWithAPendingRelease() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 4000, 50_000).build();
+        enrolVehicle(grid, "ev", "left");
+        grid.place("ev", sell(2000));
+        grid.runPriceRounds();
+        grid.place("c", buy(4000));
+        grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
+        assertThat(grid.cancel("ev").pendingReleaseWh()).isEqualTo(2000);
+
+        grid.setLimits("left", 50_000, 1000);
+        grid.runTicks(120);
+
+        assertThat(List.of(grid.getFlowWatts("left", 1), grid.getFlowWatts("right", 1)))
+                .containsExactly(0L, 4000L);
+        grid.finishAudit();
+    }
+
+    /** The derating alone would leave the vehicle 1 kW, on which a buy on its own feeder relies. */
+    @Test
+    void remainderIsCurtailedWithThePartSlotFillThatReliesOnIt() {
+        TestGrid grid = GridBuilder.describeFeeder(20_000).build();
+        enrolVehicle(grid, "ev", "feeder");
+        grid.place("ev", sell(2000));
+        grid.place("a", buy(5000).withPower(5000).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.runPriceRounds();
+
+        grid.setLimits("feeder", 4000, 1000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("ev")).isZero();
+        grid.finishAudit();
+    }
+
+    /** The feeder's import limit stops the cut at 1 kW, and the derating ends before another turn. */
+    @Test
+    void remainderIsCurtailedWithTheLocalBuyThatReliesOnIt() {
+        TestGrid grid = GridBuilder.describeFeeder(20_000).build();
+        enrolVehicle(grid, "ev", "feeder");
+        grid.place("ev", sell(2000));
+        grid.place("a", buy(2500));
+        setBaseLoad(grid, "feeder", -4000);
+        grid.runPriceRounds();
+
+        grid.setLimits("feeder", 0, 0);
+        grid.runTicks(4);
+        assertThat(grid.sumEnergyWh("ev")).isEqualTo(-500);
+        grid.cancel("ev");
+        grid.setLimits("feeder", 0, 20_000);
+        grid.runTicks(60);
+
+        assertThat(List.of(grid.sumEnergyWh("ev"), grid.sumEnergyWh("a"))).containsExactly(0L, 2000L);
         grid.finishAudit();
     }
 

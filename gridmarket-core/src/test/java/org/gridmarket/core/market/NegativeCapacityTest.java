@@ -104,6 +104,52 @@ class NegativeCapacityTest {
                 .allMatch(direction -> grid.getNode("left").getSoldWatts(TestGrid.toSlotMillis(1), direction) == 0);
     }
 
+    /** The substation's flow must stay at exactly 3 kW while it has a sell, so only curtailing that sell lets "a" go. */
+    @Test
+    void rowIsDrainedWhereTheOppositeLimitCarriesExactlyTheRelief() {
+        TestGrid grid = createTree();
+        setBaseLoad(grid, "substation", -3000);
+        grid.place("a", buy(1000));
+        grid.place("c", buy(2000));
+        grid.place("d", sell(1500));
+        grid.runPriceRounds();
+        grid.setLimits("substation", 0, 0);
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("d")).isEqualTo(-1500);
+
+        grid.setLimits("left", 0, 20_000);
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 1)).isZero();
+    }
+
+    /** The substation can use no import allowance before its buy is gone, and that needs the export that "e" holds. */
+    @Test
+    void headroomThatANegativeCapacityCannotUseGoesToASibling() {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000)
+                .addNode("third", "gsp", 20_000)
+                .addDevices("third", "e")
+                .assignShards(5)
+                .build();
+        setBaseLoad(grid, "substation", 25_000);
+        grid.setLimits("gsp", 21_000, 20_000);
+        grid.runPriceRounds();
+        grid.place("a", sell(3000));
+        grid.place("c", buy(500));
+        grid.place("e", sell(1000));
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(-5000);
+        grid.getNetwork().isolateMarket("third");
+
+        grid.apply(new Operation.SetMargin("gsp", 43_000));
+        grid.runTicks(2);
+        grid.apply(new Operation.SetMargin("substation", 43_000));
+        grid.runPriceRounds();
+        grid.getNetwork().clearFaults();
+
+        assertChangesBecomeEffective(grid);
+    }
+
     private static void assertChangesBecomeEffective(TestGrid grid) {
         grid.runTicks(120);
 

@@ -10,18 +10,6 @@ import org.junit.jupiter.api.Test;
  */
 class FailingSeedsTest {
     @Test
-    @ExpectedFailure("the root keeps an excess of 7,899 W")
-    void deratingBecomesEffective() {
-        new FaultSimulation(15_552, Profile.STANDARD).runSteps();
-    }
-
-    @Test
-    @ExpectedFailure("a curtailment leaves a fill below its minimum power")
-    void curtailmentKeepsTheMinimumPower() {
-        new FaultSimulation(13_671, Profile.MINIMUM_POWER).runSteps();
-    }
-
-    @Test
     @ExpectedFailure("a fill is worse than its limit price")
     void fillKeepsTheLimitPrice() {
         new FaultSimulation(21_680, Profile.TIGHT).runSteps();
