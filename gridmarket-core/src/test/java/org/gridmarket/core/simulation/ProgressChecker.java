@@ -87,11 +87,12 @@ final class ProgressChecker {
             List<RecordedEvent> events = runSecond();
             violations.clear();
             checkChanges();
+            checkCoveredOverloads();
             checkOrders();
             events.forEach(event -> expectProgress(
                     Invariant.CURTAILMENTS_END,
                     event.type() != EventType.CURTAILED,
-                    () -> MIN_STEP_WATTS,
+                    () -> computeObservedStepWatts(event),
                     event::toString));
             if (!events.isEmpty()) {
                 for (Violation violation : violations) {
@@ -173,19 +174,60 @@ final class ProgressChecker {
         }
     }
 
+    /** A market stops all fills in a direction until its children's allowances, and not only their flow, fit a negative capacity. */
+    private void checkCoveredOverloads() {
+        grid.getMarkets().forEach((marketId, market) -> {
+            for (int slot = toSlot(grid.getMarketMillis() + 999);
+                    slot < market.slots().size();
+                    slot++) {
+                MarketDetail.Slot detail = market.slots().get(slot);
+                for (Direction direction : Direction.BOTH) {
+                    MarketDetail.Flow flow = detail.getFlow(direction);
+                    expectProgress(
+                            Invariant.NO_IDLE_HEADROOM,
+                            flow.capacityWatts() >= Math.min(0, flow.exposureWatts())
+                                    || sumPositionWatts(marketId, slot, direction) > flow.capacityWatts()
+                                    || hasExcessInSubtree(RandomWorkload.ROOT_ID, slot),
+                            () -> MIN_STEP_WATTS,
+                            () -> "relief covers the " + direction + " overload that '" + marketId + "' signals in "
+                                    + detail);
+                }
+            }
+        });
+    }
+
+    /** A step of 0 W assumes that every pending forecast is confirmed. A curtailment in such a slot shows the real step. */
+    private long computeObservedStepWatts(RecordedEvent curtailment) {
+        return curtailment.changes().stream()
+                .filter(change -> computeCurtailmentStepWatts(toSlot(change.startMillis())) == 0)
+                .mapToLong(change -> Math.max(1, Math.abs(change.watts())))
+                .reduce(MIN_STEP_WATTS, Math::min);
+    }
+
     /** Returns the smallest turn of curtailment in {@code slot}, by the confirmed limits and with all other flow removed. */
     private long computeCurtailmentStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> hasNettedChildren(id, slot))
-                .filter(id -> hasExcessInSubtree(id, slot) || dependsOnRelief(id, slot))
-                .mapToLong(id -> Direction.BOTH.stream()
-                        .mapToLong(direction -> grid.getNode(id).listPath().stream()
-                                .mapToLong(node -> computeTurnLimitWatts(node, id, slot, direction))
-                                .min()
-                                .orElseThrow())
-                        .sum())
-                .map(watts -> Math.max(0, watts))
+                .filter(id -> hasExcessInSubtree(id, slot) || mustCurtailBothSides(id, slot))
+                .mapToLong(id -> Math.max(0, computeTurnWatts(id, slot)))
                 .reduce(MIN_STEP_WATTS, Math::min);
+    }
+
+    /** A turn below {@code marketId} also moves the flow of each ancestor, whose limits can allow a smaller one. */
+    private long computeTurnWatts(String marketId, int slot) {
+        return grid.getNode(marketId).listPath().stream()
+                .mapToLong(node -> sumTurnLimitWatts(node.getId(), slot))
+                .filter(watts -> watts > 0)
+                .reduce(sumTurnLimitWatts(marketId, slot), Math::min);
+    }
+
+    private long sumTurnLimitWatts(String marketId, int slot) {
+        return Direction.BOTH.stream()
+                .mapToLong(direction -> grid.getNode(marketId).listPath().stream()
+                        .mapToLong(node -> computeTurnLimitWatts(node, marketId, slot, direction))
+                        .min()
+                        .orElseThrow())
+                .sum();
     }
 
     /** Returns the flow that {@code node} allows {@code marketId}, which must give the relief that no other market gives. */
@@ -199,13 +241,14 @@ final class ProgressChecker {
         return Math.min(0, capacityWatts + otherReliefWatts);
     }
 
-    /** Returns whether fills at or below the market need relief for its own or an ancestor's negative capacity. */
-    private boolean dependsOnRelief(String marketId, int slot) {
-        return Direction.BOTH.stream()
-                .filter(direction -> getSoldWatts(marketId, slot, direction) > 0)
-                .anyMatch(direction -> grid.getNode(marketId).listPath().stream()
-                        .anyMatch(node ->
-                                getSlot(node.getId(), slot).getFlow(direction).capacityWatts() < 0));
+    /** Returns whether an ancestor has an excess, and capacities that no flow fits while it has both buys and sells. */
+    private boolean mustCurtailBothSides(String marketId, int slot) {
+        return grid.getNode(marketId).listPath().stream()
+                .filter(node -> hasExcess(node.getId(), slot))
+                .map(node -> getSlot(node.getId(), slot))
+                .anyMatch(detail -> detail.importFlow().capacityWatts()
+                                + detail.exportFlow().capacityWatts()
+                        < 0);
     }
 
     private long getSoldWatts(String marketId, int slot, Direction direction) {
@@ -261,13 +304,10 @@ final class ProgressChecker {
         for (String deviceId : grid.listDeviceIds()) {
             DeviceDetail device = grid.getDevice(deviceId);
             for (DeviceDetail.Order order : device.orders()) {
+                checkMinimumPower(device.device(), order);
                 if (order.status() == OrderStatus.CANCELLED) {
                     checkPendingRelease(device.device(), order);
-                    continue;
-                }
-                checkMinimumPower(device.device(), order);
-                if (order.status() != OrderStatus.FILLED && !device.removed()) {
-
+                } else if (order.status() != OrderStatus.FILLED && !device.removed()) {
                     IntStream.rangeClosed(0, findLastGatedSlot())
                             .forEach(slot -> checkQueuedOrder(device, order, slot));
                 }
@@ -282,19 +322,25 @@ final class ProgressChecker {
                     Invariant.CURTAILMENTS_END,
                     Math.abs(fill.powerWatts()) >= getMinWatts(device, order.terms())
                             || fill.endMillis() <= grid.getMarketMillis() + 1000
-                            || hasPendingRelease(device, order),
+                            || isLeftByAmendment(device, order, fill),
                     () -> computeCurtailmentStepWatts(toSlot(fill.startMillis())),
                     () -> "'" + device.id() + "' keeps " + fill + ", below the minimum power of " + order);
         }
     }
 
-    private boolean hasPendingRelease(Device device, DeviceDetail.Order order) {
-        return grid.listEvents(device.id()).stream()
-                        .filter(event -> event.orderId().equals(order.orderId()) && event.type() != EventType.REFUSED)
-                        .reduce((earlier, later) -> later)
-                        .orElseThrow()
-                        .pendingReleaseWh()
-                > 0;
+    /** Returns whether an amendment has left a pending release, and no curtailment has cut {@code fill} since. */
+    private boolean isLeftByAmendment(Device device, DeviceDetail.Order order, DeviceDetail.Fill fill) {
+        boolean pending = false;
+        for (RecordedEvent event : grid.listEvents(device.id())) {
+            if (event.orderId().equals(order.orderId()) && event.type() != EventType.REFUSED) {
+                pending |= event.type() == EventType.AMENDED;
+                pending &= event.pendingReleaseWh() > 0
+                        && event.changes().stream()
+                                .noneMatch(change -> change.kind() == FillKind.CURTAILMENT
+                                        && change.endMillis() == fill.endMillis());
+            }
+        }
+        return pending;
     }
 
     private void checkPendingRelease(Device device, DeviceDetail.Order order) {
