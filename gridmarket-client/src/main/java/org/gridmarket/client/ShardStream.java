@@ -73,23 +73,26 @@ final class ShardStream {
         return isCurrent;
     }
 
-    /** Removes the unanswered commands of {@code movedFeederIds} and of the feeders with held commands. */
-    synchronized List<PendingCommand> removeCommands(Set<String> movedFeederIds) {
+    /** Removes the unanswered commands of {@code movedFeederIds}, and of the feeders and devices with held commands. */
+    synchronized List<PendingCommand> removeCommands(Set<String> movedFeederIds, long nowNanos) {
         if (movedFeederIds.isEmpty() && held.isEmpty()) {
             return List.of();
         }
         Predicate<PendingCommand> filter =
-                command -> movedFeederIds.contains(command.feederId()) || held.containsFeeder(command.feederId());
+                command -> movedFeederIds.contains(command.feederId()) || held.blocksCommand(command);
         if (queue.hasInFlight(filter)) {
             disconnect();
         }
         List<PendingCommand> commands = queue.removeUnsent(filter);
+        for (PendingCommand command : held.expireLocked(nowNanos)) {
+            connections.runCallback(() -> command.callback().accept(CommandOutcomes.LOCKED));
+        }
         commands.addAll(held.removeAll());
         return List.copyOf(commands);
     }
 
     synchronized void enqueue(PendingCommand command) {
-        if (held.containsFeeder(command.feederId())) {
+        if (held.blocksCommand(command)) {
             held.add(command);
         } else if (queue.add(command)) {
             if (queue.isNextBatchComplete()) {
@@ -302,9 +305,14 @@ final class ShardStream {
         for (int index = batch.expiredCount; index < answered.length; index++) {
             if (gapsExpected && results.get(index) instanceof CommandResult.Gap) {
                 retries.add(batch.commands.get(index));
+            } else if (CommandOutcomes.LOCKED.equals(results.get(index))) {
+                held.holdDevice(batch.commands.get(index));
+            } else if (results.get(index) instanceof CommandResult.Gap
+                    && held.blocksCommand(batch.commands.get(index))) {
+                held.add(batch.commands.get(index));
             } else if (isCausedByMove(batch.commands.get(index), results.get(index), result.getMinRoutingVersion())) {
                 connections.raiseMinRoutingVersion(result.getMinRoutingVersion());
-                held.add(batch.commands.get(index));
+                held.holdFeeder(batch.commands.get(index));
             } else {
                 answered[index] = batch.commands.get(index);
             }
@@ -317,9 +325,7 @@ final class ShardStream {
         if (result instanceof CommandResult.UnknownDevice) {
             return group.getTableVersion() < minRoutingVersion;
         }
-        return result instanceof CommandResult.Gap
-                ? held.containsFeeder(command.feederId())
-                : CommandOutcomes.MOVING.equals(result);
+        return CommandOutcomes.MOVING.equals(result);
     }
 
     private synchronized void handleOverload(TradeCall source, Overloaded overloaded) {

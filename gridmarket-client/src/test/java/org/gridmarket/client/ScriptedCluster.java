@@ -93,6 +93,9 @@ final class ScriptedCluster implements AutoCloseable {
     /** The shards that answer no subscription. */
     final Set<Integer> silentShardIds = ConcurrentHashMap.newKeySet();
 
+    /** The devices whose first command a relief lock defers. */
+    final Set<String> lockedDeviceIds = ConcurrentHashMap.newKeySet();
+
     /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
     volatile boolean admitsOnlyCancels;
 
@@ -178,6 +181,10 @@ final class ScriptedCluster implements AutoCloseable {
         int startPosition = history.size();
         for (int index = 0; index < reader.getCount(); index++) {
             Command command = reader.readNext();
+            if (lockedDeviceIds.contains(command.deviceId()) && command.sequence() == 1) {
+                result.addUndecidedBuilder().setIndex(index).setMoving(true).setDeviceLocked(true);
+                continue;
+            }
             CommandOutcome outcome = shard.execute(command);
             if (outcome instanceof CommandOutcome.Gap gap) {
                 result.addUndecidedBuilder().setIndex(index).setExpectedSequence(gap.expectedSequence());
