@@ -2,6 +2,8 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -12,10 +14,14 @@ import org.gridmarket.core.time.Horizon;
 /**
  * Pairs changes that wait for opposite headroom, in slots with almost none either way: a queued buy or the release of a
  * sell, with a queued sell or the release of a buy. Both have the same power for the rest of the slot, so no flow changes.
+ * While a release is pending, headroom that is too small for a minimum power counts as none.
  */
 final class Crosser {
     /** A trade costs as much as reading this many orders. */
     private static final int TRADE_COST = 4;
+
+    /** Bounds the search for opposite releases of about equal power. Each step reads the slot's releases once. */
+    private static final int MAX_RELEASE_SEARCH_STEPS = 16;
 
     private final Book book;
     private final OrderTable orders;
@@ -30,6 +36,9 @@ final class Crosser {
 
     /** Whether the slots before {@link #nextSlot} need another sweep. */
     private boolean changedDuringSweep;
+
+    /** A pending release of {@code watts} of an order's {@code heldWatts}. */
+    private record Release(int order, int heldWatts, int watts) {}
 
     Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
         this.book = book;
@@ -56,9 +65,17 @@ final class Crosser {
     }
 
     private int findSlot(int firstSlot) {
-        return orders.isAnyWaiting(Direction.IMPORT) && orders.isAnyWaiting(Direction.EXPORT)
-                ? book.offers.findCrossingSlot(firstSlot)
-                : -1;
+        if (!orders.isAnyWaiting(Direction.IMPORT) || !orders.isAnyWaiting(Direction.EXPORT)) {
+            return -1;
+        }
+        int fullSlot = book.offers.findCrossingSlot(firstSlot);
+        int endSlot = fullSlot < 0 ? Horizon.toSlot(horizon.getRowCount()) : fullSlot;
+        for (int slot = firstSlot; slot < endSlot && orders.getReleasePendingCount() > 0; slot++) {
+            if (book.offers.isBlockedByMinimum(slot)) {
+                return slot;
+            }
+        }
+        return fullSlot;
     }
 
     boolean hasUnfinishedSweep() {
@@ -79,6 +96,8 @@ final class Crosser {
 
     private void crossSlot(int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
+        book.offers.setReleaseAtMinimum(Horizon.toRow(slot, Direction.IMPORT), false);
+        book.offers.setReleaseAtMinimum(Horizon.toRow(slot, Direction.EXPORT), false);
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, order -> computeImportChange(order, slot, start) != 0);
         int importIndex = 0;
@@ -101,12 +120,77 @@ final class Crosser {
             importIndex += importWatts <= 0 ? 1 : 0;
             exportIndex += exportWatts <= 0 ? 1 : 0;
         }
+        candidates.retainAll(orders::isReleasePending);
+        crossReleases(candidates, slot, start);
         IntSet firstSiblings = new IntOpenHashSet(0);
         candidates.retainAll(order -> orders.isReleasePending(order) && orders.hasSiblings(order));
         for (int index = 0; index < candidates.size(); index++) {
             int firstSibling = orders.getFirstSibling(candidates.get(index));
             if (firstSiblings.add(firstSibling)) {
                 crossSiblings(firstSibling, slot, start);
+            }
+        }
+    }
+
+    /** Crosses groups of opposite releases whose minimum powers match in no pair. The headroom takes their difference. */
+    private void crossReleases(RankedOrders candidates, int slot, long start) {
+        List<Release> buys = new ArrayList<>();
+        List<Release> sells = new ArrayList<>();
+        for (int index = 0; index < candidates.size(); index++) {
+            int order = candidates.get(index);
+            int watts = (int) computeReleasedWatts(order, start);
+            if (watts > 0) {
+                (orders.getDirection(order) == Direction.IMPORT ? buys : sells)
+                        .add(new Release(order, schedule.getReliefWatts(start), watts));
+            }
+        }
+        long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
+        long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
+        long sellWatts = sumReleasableWatts(sells, Long.MAX_VALUE);
+        for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
+            long buyWatts = sumReleasableWatts(buys, sellWatts + freeExportWatts);
+            if (sellWatts <= buyWatts) {
+                releaseGroup(sells, start, sellWatts, sellWatts);
+                releaseGroup(buys, start, buyWatts, sellWatts);
+                return;
+            } else if (sellWatts <= buyWatts + freeImportWatts) {
+                releaseGroup(buys, start, buyWatts, buyWatts);
+                releaseGroup(sells, start, sellWatts, buyWatts);
+                return;
+            }
+            sellWatts = sumReleasableWatts(sells, buyWatts + freeImportWatts);
+        }
+    }
+
+    /** Takes releases in order while they fit. The result, passed as {@code maxWatts}, selects the same ones. */
+    private long sumReleasableWatts(List<Release> releases, long maxWatts) {
+        long watts = 0;
+        for (Release release : releases) {
+            watts += computeReleasableWatts(release, maxWatts - watts);
+        }
+        return watts;
+    }
+
+    private int computeReleasableWatts(Release release, long maxWatts) {
+        int watts = (int) Math.min(release.watts(), maxWatts);
+        return orders.isBelowMinimum(release.order(), release.heldWatts() - watts)
+                ? Math.max(0, release.heldWatts() - orders.getMinWatts(release.order()))
+                : watts;
+    }
+
+    /**
+     * Releases the first {@code crossedWatts} of a group of {@code groupWatts}. The last of those orders takes the rest of its
+     * part from the headroom, so the opposite group must be released first. Later orders are left to the {@link Releaser}.
+     */
+    private void releaseGroup(List<Release> releases, long start, long groupWatts, long crossedWatts) {
+        long releasedWatts = 0;
+        for (int index = 0; releasedWatts < crossedWatts; index++) {
+            int order = releases.get(index).order();
+            int watts = computeReleasableWatts(releases.get(index), groupWatts - releasedWatts);
+            if (watts > 0) {
+                int surplusWatts = (int) Math.max(0, releasedWatts + watts - crossedWatts);
+                release(order, start, watts - surplusWatts, surplusWatts);
+                releasedWatts += watts;
             }
         }
     }
@@ -184,17 +268,24 @@ final class Crosser {
 
     private void execute(int order, int slot, long start, int importWatts) {
         int watts = orders.getDirection(order).getSign() * importWatts;
+        if (watts < 0) {
+            release(order, start, -watts, 0);
+            return;
+        }
         long end = horizon.getEndSecond(slot);
         book.workspace.crossingBudget.consume(TRADE_COST);
         trader.begin(order);
-        if (watts > 0) {
-            book.workspace.homeBookings.load(book, order);
-            trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
-        } else {
-            trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), -watts);
-            orders.setDeferred(order, false);
-            releaser.retryAll();
-        }
-        trader.commitAndEmitChanges(order, watts > 0 ? EventType.FILLED : EventType.RELEASED);
+        book.workspace.homeBookings.load(book, order);
+        trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
+        trader.commitAndEmitChanges(order, EventType.FILLED);
+    }
+
+    private void release(int order, long start, int crossedWatts, int surplusWatts) {
+        book.workspace.crossingBudget.consume(TRADE_COST);
+        trader.begin(order);
+        trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), crossedWatts, surplusWatts);
+        orders.setDeferred(order, false);
+        releaser.retryAll();
+        trader.commitAndEmitChanges(order, EventType.RELEASED);
     }
 }

@@ -31,6 +31,7 @@ final class Offers {
     private static final int ADVANCE_LIMITED = 4;
     private static final int SMALL_HEADROOM = 8;
     private static final int MINIMUM_AWAITED = 16;
+    private static final int RELEASE_AT_MINIMUM = 32;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -109,6 +110,26 @@ final class Offers {
         int watts = IntegerMath.saturate(getFreeWatts(row) + minWatts - getHeadroom(row, level));
         awaitedWatts[row] = (states[row] & MINIMUM_AWAITED) == 0 ? watts : Math.min(watts, awaitedWatts[row]);
         setState(row, MINIMUM_AWAITED, MINIMUM_AWAITED);
+    }
+
+    /** Notes whether the headroom of {@code row} has stopped a release at its order's minimum power. */
+    void setReleaseAtMinimum(int row, boolean stopped) {
+        setState(row, RELEASE_AT_MINIMUM, stopped ? RELEASE_AT_MINIMUM : 0);
+    }
+
+    /** Returns whether one row of {@code slot} has too little headroom for a minimum power, and the other too or almost none. */
+    boolean isBlockedByMinimum(int slot) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        int exportRow = Horizon.toOppositeRow(importRow);
+        return blocksMinimum(importRow)
+                ? blocksMinimum(exportRow) || getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS
+                : blocksMinimum(exportRow) && getFreeWatts(importRow) < MAX_CROSSING_HEADROOM_WATTS;
+    }
+
+    private boolean blocksMinimum(int row) {
+        return (states[row] & (MINIMUM_AWAITED | RELEASE_AT_MINIMUM)) != 0
+                && boundary.isOpen(row)
+                && boundary.isOpen(Horizon.toOppositeRow(row));
     }
 
     /** Must precede a command. A row does not close at once, because the command that frees it may have been checked against it. */

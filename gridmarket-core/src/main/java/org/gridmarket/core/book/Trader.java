@@ -120,6 +120,8 @@ final class Trader {
                 reducedWatts = heldWatts;
             } else if (kind == FillKind.RELEASE && heldWatts >= orders.getMinWatts(order)) {
                 reducedWatts = (long) heldWatts - orders.getMinWatts(order);
+                book.offers.setReleaseAtMinimum(
+                        Horizon.toRow(slot, orders.getDirection(order).getOpposite()), true);
             }
         }
         if (reducedWatts <= 0) {
@@ -139,7 +141,7 @@ final class Trader {
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = schedule.prorateAmount(fill, -energyWh);
         long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
-        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false);
+        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
         long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
         book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
         int sign = orders.getDirection(order).getSign();
@@ -162,15 +164,18 @@ final class Trader {
         return true;
     }
 
-    /** Releases {@code watts} of a fill against an equal change of another order, so that it needs no headroom. */
-    void releaseCrossed(int order, int fill, int watts) {
-        change(
-                order,
-                horizon.getSlot(schedule.getStart(fill)),
-                fill,
-                schedule.getWatts(fill) - watts,
-                FillKind.RELEASE,
-                true);
+    /**
+     * Releases {@code watts} of a fill against an equal change of other orders, so that it needs no headroom, and
+     * {@code surplusWatts} more, for which the caller has checked the headroom.
+     */
+    void releaseCrossed(int order, int fill, int watts, int surplusWatts) {
+        int slot = horizon.getSlot(schedule.getStart(fill));
+        int newWatts = schedule.getWatts(fill) - watts - surplusWatts;
+        int surplusWh = computeChangeWh(fill, newWatts) - computeChangeWh(fill, newWatts + surplusWatts);
+        change(order, slot, fill, newWatts, FillKind.RELEASE, true, surplusWh);
+        if (surplusWatts > 0) {
+            checkPosition(Horizon.toRow(slot, orders.getDirection(order).getOpposite()));
+        }
     }
 
     /** Curtails {@code watts} of a fill against an equal curtailment of opposite fills, so that it needs no headroom. */
@@ -207,6 +212,11 @@ final class Trader {
     }
 
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
+        change(order, slot, fill, newWatts, kind, crossed, 0);
+    }
+
+    /** @param surplusWh the part of a crossed change's energy that has no opposite */
+    private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed, int surplusWh) {
         int energyWh = computeChangeWh(fill, newWatts);
         long minAmount = kind == FillKind.FILL
                 ? (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh
@@ -216,7 +226,7 @@ final class Trader {
             case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
             case CURTAILMENT -> minAmount;
         };
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed);
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.RELEASE) {
             book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
@@ -232,11 +242,16 @@ final class Trader {
     }
 
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
-    private long postTrade(int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed) {
+    private long postTrade(
+            int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
         Direction direction = orders.getDirection(order);
         int importWh = direction.getSign() * energyWh;
         long[] oldAccounts = book.beginPosting(slot);
-        long value = book.maker.trade(slot, importWh, crossed);
+        int surplusImportWh = direction.getSign() * surplusWh;
+        long value = book.maker.trade(slot, importWh - surplusImportWh, crossed);
+        if (surplusWh != 0) {
+            value += book.maker.trade(slot, surplusImportWh, false);
+        }
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
