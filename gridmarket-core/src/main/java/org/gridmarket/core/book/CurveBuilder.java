@@ -265,7 +265,7 @@ final class CurveBuilder {
                 }
                 long watts = matcher.computeRequestedWatts(order, slot);
                 if (watts > 0) {
-                    demand.addStep(slot, matcher.computeMinIncreaseWatts(order, slot));
+                    demand.addStep(slot, matcher.computeStepWatts(order, slot, watts));
                 }
                 addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts));
             }

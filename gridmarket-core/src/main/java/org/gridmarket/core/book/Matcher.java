@@ -121,6 +121,11 @@ final class Matcher {
                 slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
+        if (waitingWh > 0) {
+            // The awaited slot may be full when the wait ends, so the next pass must consider the order's other slots
+            // too.
+            book.markWindowImproved(order, ScanPriority.NONE);
+        }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
@@ -348,11 +353,7 @@ final class Matcher {
 
     /** Collects the segments of the order's window in {@code slot}. */
     private void collectSegments(int order, int slot) {
-        splitAtFills(
-                order,
-                slot,
-                Math.max(book.getWindowStart(order), horizon.getStartSecond(slot)),
-                Math.min(orders.getDeadline(order), horizon.getEndSecond(slot)));
+        splitAtFills(order, slot, getWindowStart(order, slot), getWindowEnd(order, slot));
     }
 
     /** Replaces the segments with {@code [start, end)}, split at the order's fills. */
@@ -395,26 +396,60 @@ final class Matcher {
      */
     long computeRequestedWatts(int order, int slot) {
         long watts = computeNeededWatts(order, slot);
-        int minWatts = orders.getMinWatts(order);
-        if (watts == 0 || watts >= minWatts) {
+        if (!orders.isBelowMinimum(order, watts)) {
             return watts;
         }
-        boolean canStart = homeBookings.getMaxWatts(slot) >= minWatts
-                && Units.computeMaxSeconds(orders.getUnfilledWh(order), minWatts) > 0;
-        return canStart ? Math.max(watts, computeMinIncreaseWatts(order, slot)) : 0;
+        return canReachMinimum(order, slot) ? Math.max(watts, computeMinIncreaseWatts(order, slot)) : 0;
+    }
+
+    /** Returns whether the order's maximum power and unfilled energy allow a fill of its minimum power in {@code slot}. */
+    private boolean canReachMinimum(int order, int slot) {
+        long start = getWindowStart(order, slot);
+        long seconds = getWindowEnd(order, slot) - start;
+        int minWatts = orders.getMinWatts(order);
+        int excludedWatts = getExcludedWatts(order, slot);
+        int heldWatts = schedule.getReliefWatts(start) - excludedWatts;
+        boolean hasEnergy = heldWatts > 0
+                ? Units.computeEnergyWh(minWatts, seconds) - Units.computeEnergyWh(heldWatts, seconds)
+                        <= orders.getUnfilledWh(order)
+                : Units.computeMaxSeconds(orders.getUnfilledWh(order), minWatts) > 0;
+        return hasEnergy && homeBookings.getMaxWatts(slot) - excludedWatts >= minWatts;
+    }
+
+    /** Returns the power of an {@linkplain #isExcluded excluded} fill that gives relief in {@code slot}. A new fill goes on top of it. */
+    private int getExcludedWatts(int order, int slot) {
+        long start = getWindowStart(order, slot);
+        return holdsExcludedFill(order, start, getWindowEnd(order, slot)) ? schedule.getReliefWatts(start) : 0;
+    }
+
+    private long getWindowStart(int order, int slot) {
+        return Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
+    }
+
+    private long getWindowEnd(int order, int slot) {
+        return Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
+    }
+
+    /** Returns the least part of {@code requestedWatts} that reaches the order's minimum power and is sure to give a whole Wh. */
+    int computeStepWatts(int order, int slot, long requestedWatts) {
+        long wholeWhWatts = Units.computePowerWatts(1, getWindowEnd(order, slot) - getWindowStart(order, slot));
+        return (int) Math.max(computeMinIncreaseWatts(order, slot), Math.min(requestedWatts, wholeWhWatts));
     }
 
     /** Returns the least power that the order can add in {@code slot}. The workspace must hold the order's schedule. */
     int computeMinIncreaseWatts(int order, int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
-        return Math.max(1, orders.getMinWatts(order) - schedule.getPeakWatts(start, horizon.getEndSecond(slot)));
+        int heldWatts = schedule.getPeakWatts(start, horizon.getEndSecond(slot)) - getExcludedWatts(order, slot);
+        return Math.max(1, orders.getMinWatts(order) - heldWatts);
     }
 
     /** Returns the further power that would complete the order over its window in {@code slot}, up to its maximum. */
     private long computeNeededWatts(int order, int slot) {
-        long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
-        long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
-        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+        long start = getWindowStart(order, slot);
+        long end = getWindowEnd(order, slot);
+        if (end - start < MIN_REQUEST_SECONDS
+                || Units.computeEnergyWh(homeBookings.getMaxWatts(slot), end - start) == 0
+                || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
             return 0;
         }
         // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.

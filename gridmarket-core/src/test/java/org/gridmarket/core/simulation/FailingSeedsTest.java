@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
  */
 class FailingSeedsTest {
     @Test
-    @ExpectedFailure("a fill is worse than its limit price")
     void fillKeepsTheLimitPrice() {
         new FaultSimulation(21_680, Profile.TIGHT).runSteps();
     }
@@ -19,11 +18,5 @@ class FailingSeedsTest {
     @ExpectedFailure("a command is still deferred after the faults have healed")
     void reliefLockEnds() {
         new FaultSimulation(18_780, Profile.STANDARD).runSteps();
-    }
-
-    @Test
-    @ExpectedFailure("an order stays queued beside free headroom")
-    void headroomIsUsed() {
-        new FaultSimulation(775, Profile.OVERLOAD).runSteps();
     }
 }

@@ -1,0 +1,95 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Headroom reaches the orders that can use it, and no order requests power that it cannot use. */
+class IdleHeadroomTest {
+    /** The amendment raises the fixed power to 7 kW. The energy or the limit price keeps the 2 kW that "d" relies on from rising. */
+    @ParameterizedTest
+    @CsvSource({"1100, 20000", "3500, 5000"})
+    void fillThatCannotRiseToItsMinimumRequestsNoHeadroom(long energyWh, int limitPrice) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 8000, 50_000).build();
+        enrolFixedPowerDevice(grid);
+        grid.place("fixed", buy(1000).withPower(2000));
+        grid.place("d", sell(1000));
+        grid.setLimits("substation", 8000, 0);
+        grid.setPrice("gsp", 1, 4000);
+        grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
+        grid.amend("fixed", buy(energyWh).withLimitPrice(limitPrice));
+        grid.runPriceRounds();
+
+        grid.place("c", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(8000);
+    }
+
+    @Test
+    void orderThatGivesNoWholeWhLeavesTheRatingToItsSibling() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 8000, 50_000).build();
+        enrolFixedPowerDevice(grid);
+        TestOrder order = buy(3500).withSlots(0, 0);
+        grid.submit("fixed", Action.PLACE, "small", order.withPower(1).withLevel(ServiceLevel.GOLD), Command.NO_QUOTE);
+
+        grid.place("fixed", order);
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("left", 0)).isEqualTo(7000);
+    }
+
+    /** Below the substation, "left" needs 7 kW to start, and the 1 W of "right" gives no whole Wh. */
+    @Test
+    void capacityThatGivesNoWholeWhDoesNotHideASiblingsMinimum() {
+        TestGrid grid = GridBuilder.describeTree(3000, 50_000, 50_000)
+                .addNode("third", "gsp", 50_000)
+                .addDevices("third", "e")
+                .build();
+        enrolFixedPowerDevice(grid);
+        grid.setLimits("right", 1, 1);
+        TestOrder order = buy(3500).withSlots(0, 0);
+        grid.place("fixed", order);
+        grid.place("c", order);
+        grid.runPriceRounds();
+
+        grid.place("e", order.withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("third", 0)).isEqualTo(3000);
+    }
+
+    @Test
+    void orderThatWaitedForDepthInASlotThatIsNowFullBooksAnother() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 10_000).build();
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 10_000), new Tranche(90_000, 400_000));
+        grid.setPrice("gsp", 2, 80_000);
+        grid.runPriceRounds();
+        assertThat(grid.place("a", buy(4000).withSlots(1, 2)).filledWh()).isEqualTo(2500);
+
+        grid.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(2), 5000, 10_000));
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(4000);
+    }
+
+    private static void enrolFixedPowerDevice(TestGrid grid) {
+        grid.enrolDevice(new Device("fixed", "home", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
+    }
+}
