@@ -409,19 +409,29 @@ final class ProgressChecker {
                 : device.device().maxExportWatts();
         long bookedWatts = sumBookedWatts(List.of(order), terms.side(), slot);
         long minWatts = getMinWatts(device.device(), terms);
-        // A fill across the edge of the window waits for its release, so one on top of it needs the whole minimum.
+        // A fill beyond the window or the limit price waits for its release, so one on top needs the whole minimum.
         boolean awaitsRelease = order.schedule().stream()
                 .anyMatch(fill -> toSlot(fill.startMillis()) == slot
                         && (fill.startMillis() < terms.earliestStartMillis()
-                                || fill.endMillis() > terms.deadlineMillis()));
+                                || fill.endMillis() > terms.deadlineMillis()
+                                || exceedsLimitPrice(terms, fill)));
         long addedWatts = Math.max(MIN_USABLE_WATTS, awaitsRelease ? minWatts : minWatts - bookedWatts);
-        // A new fill lasts at least one second, which at the minimum power may exceed the unfilled energy.
-        boolean fitsEnergy =
-                bookedWatts > 0 || Units.computeEnergyWh(minWatts, 1) <= terms.energyWh() - order.filledWh();
-        return fitsEnergy
+        // A new fill lasts at least one second, and a booked one rises to the minimum power for all its seconds.
+        long seconds = (endMillis - startMillis) / 1000;
+        long minAddedWh = bookedWatts == 0 || awaitsRelease
+                ? Units.computeEnergyWh(minWatts, 1)
+                : Units.computeEnergyWh(minWatts, seconds) - Units.computeEnergyWh(bookedWatts, seconds);
+        return minAddedWh <= terms.energyWh() - order.filledWh()
                 && endMillis - startMillis >= MIN_WINDOW_MILLIS
                 && bookedWatts + addedWatts <= terms.maxPowerWatts()
                 && sumBookedWatts(device.orders(), terms.side(), slot) + addedWatts <= ratingWatts;
+    }
+
+    private static boolean exceedsLimitPrice(OrderTerms terms, DeviceDetail.Fill fill) {
+        long energyWh =
+                Units.computeEnergyWh(Math.abs(fill.powerWatts()), (fill.endMillis() - fill.startMillis()) / 1000);
+        return terms.hasLimitPrice()
+                && fill.amount() > terms.side().getDirection().getSign() * energyWh * terms.limitPrice();
     }
 
     /** A fill against the home's opposite fills is priced as their release, so the energy price does not apply to it. */
