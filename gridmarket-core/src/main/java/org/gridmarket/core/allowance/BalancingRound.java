@@ -12,6 +12,8 @@ import org.gridmarket.core.state.Codec;
  *     {@code importsWh} may then stem from trades on the old curve, so it does not change the supplier's payment
  * @param importsWh for every slot, the tree's net import by each feeder's last report before a round for that slot
  * @param suspendedSlots {@link #MEASURING} or {@link #AWAITING_ROUND} for each slot in which trades wait for a new level
+ * @param demands for every slot, the demand for depth that its last round served, on the scale of the level
+ * @param roundingWh the most by which the feeders' whole Wh together can miss a tranche edge
  */
 public record BalancingRound(
         long id,
@@ -20,7 +22,9 @@ public record BalancingRound(
         SlotValues levelsWh,
         SlotValues republishedSlots,
         SlotValues importsWh,
-        SlotValues suspendedSlots) {
+        SlotValues suspendedSlots,
+        DepthDemands demands,
+        long roundingWh) {
     /** The round serves no demand in the slot, so that all loads reach the level's tranche after a suspension or relief. */
     public static final int REPAIRING = 2;
 
@@ -31,7 +35,15 @@ public record BalancingRound(
     public static final int AWAITING_ROUND = 2;
 
     static final BalancingRound NONE = new BalancingRound(
-            0, false, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS, SlotValues.ZEROS);
+            0,
+            false,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            SlotValues.ZEROS,
+            DepthDemands.NONE,
+            0);
 
     public boolean isPreparing(long epochSlot) {
         return open && includedSlots.get(epochSlot) != 0;
@@ -69,7 +81,9 @@ public record BalancingRound(
                 importsWh,
                 suspendedSlots.get(epochSlot) == MEASURING
                         ? suspendedSlots
-                        : suspendedSlots.withValue(epochSlot, AWAITING_ROUND));
+                        : suspendedSlots.withValue(epochSlot, AWAITING_ROUND),
+                demands,
+                roundingWh);
     }
 
     BalancingRound transfer(Codec codec) {
@@ -84,7 +98,9 @@ public record BalancingRound(
                 newLevelsWh,
                 republishedSlots.transfer(codec),
                 codec.getVersion() > 2 ? importsWh.transfer(codec) : newLevelsWh,
-                codec.getVersion() > 2 ? suspendedSlots.transfer(codec) : SlotValues.ZEROS);
+                codec.getVersion() > 2 ? suspendedSlots.transfer(codec) : SlotValues.ZEROS,
+                codec.getVersion() > 2 ? demands.transfer(codec) : DepthDemands.NONE,
+                codec.getVersion() > 2 ? codec.transfer(roundingWh) : 0);
         return codec.isReading() ? result : this;
     }
 }

@@ -13,13 +13,14 @@ import org.gridmarket.core.state.Codec;
  * @param preparedRoundId the open round for which it has prepared, or 0. It sends no other report until that round ends
  * @param preparedWh the load that it can give away in that round, or take if negative
  * @param importsWh the load plus the transferred load of the child's signal, so no round changes it. At a feeder it is the net import
- * @param demandsWh the import that limit prices stopped at an edge of a slice, or export if negative
+ * @param demands the depth that its waiting trades need
  * @param requestCounts the number of feeders that request a round
  * @param republishedCounts the number of markets that require the slot in {@link BalancingRound#republishedSlots}
  * @param knownImportsWh the net import by the last report of every feeder, also of those that are cut off
  * @param suspendedCounts the number of markets that require the slot in {@link BalancingRound#suspendedSlots}
- * @param repairCounts the number of feeders with unbalanced relief or, in a reply, with a load beyond the level's tranche
+ * @param repairCounts the number of feeders with unbalanced relief or, in a reply to a repairing round, with a load beyond the level's tranche
  * @param receivedShare the share in the child's latest signal
+ * @param preparedOffsetsWh how much further than {@code preparedWh} each tranche edge can move in that round
  */
 public record SliceReport(
         long weight,
@@ -29,13 +30,14 @@ public record SliceReport(
         long preparedRoundId,
         SlotValues preparedWh,
         SlotValues importsWh,
-        SlotValues demandsWh,
+        DepthDemands demands,
         SlotValues requestCounts,
         SlotValues republishedCounts,
         SlotValues knownImportsWh,
         SlotValues suspendedCounts,
         SlotValues repairCounts,
-        int receivedShare) {
+        int receivedShare,
+        EdgeValues preparedOffsetsWh) {
     public static final SliceReport NONE = new SliceReport(
             0,
             0,
@@ -44,13 +46,14 @@ public record SliceReport(
             0,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
+            DepthDemands.NONE,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
             SlotValues.ZEROS,
-            SlotValues.ZEROS,
-            0);
+            0,
+            EdgeValues.ZEROS);
 
     SliceReport transfer(Codec codec) {
         long newWeight = codec.transfer(weight);
@@ -68,13 +71,14 @@ public record SliceReport(
                 newPreparedRoundId,
                 newPreparedWh,
                 newImportsWh,
-                demandsWh.transfer(codec),
+                demands.transfer(codec),
                 requestCounts.transfer(codec),
                 republishedCounts.transfer(codec),
                 codec.getVersion() > 2 ? knownImportsWh.transfer(codec) : newImportsWh,
                 codec.getVersion() > 2 ? suspendedCounts.transfer(codec) : SlotValues.ZEROS,
                 codec.getVersion() > 2 ? repairCounts.transfer(codec) : SlotValues.ZEROS,
-                codec.getVersion() > 2 ? codec.transfer(receivedShare) : 0);
+                codec.getVersion() > 2 ? codec.transfer(receivedShare) : 0,
+                preparedOffsetsWh.transfer(codec));
         return codec.isReading() ? result : this;
     }
 }

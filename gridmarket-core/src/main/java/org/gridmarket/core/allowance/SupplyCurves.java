@@ -1,13 +1,14 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /**
  * A root's merit order for consecutive slots, as a function of the net flexible import in Wh. It is the same in the whole
  * tree, so every link passes on one immutable instance.
  *
- * <p>Slots are given by {@linkplain org.gridmarket.core.time.Horizon#toEpochSlot epoch slot}. A <i>tranche</i> is an opaque
+ * <p>Slots are given by {@linkplain org.gridmarket.core.time.Horizon#toEpochSlot epoch slot}. A <i>tranche</i> is an
  * index. A <i>share</i> scales every tranche edge toward zero, so the edges of all shares never exceed the whole.
  */
 public final class SupplyCurves {
@@ -43,7 +44,8 @@ public final class SupplyCurves {
                 : getFirstTranche(epochSlot + 1) - getFirstTranche(epochSlot);
     }
 
-    private int getFirstTranche(long epochSlot) {
+    /** Returns the cheapest tranche. The slot's others follow it in order. The slot must have supply. */
+    public int getFirstTranche(long epochSlot) {
         return firstTranches[(int) (epochSlot - firstEpochSlot)];
     }
 
@@ -75,6 +77,13 @@ public final class SupplyCurves {
 
     public long getUpperEdgeWh(long epochSlot, int share, int tranche) {
         return tranche == getFirstTranche(epochSlot + 1) - 1 ? UNBOUNDED_WH : scale(upperEdgesWh[tranche], share);
+    }
+
+    /** Returns the edge at which a load that moves in {@code direction} leaves {@code tranche}. */
+    public long getEndWh(long epochSlot, int share, int tranche, Direction direction) {
+        return direction == Direction.IMPORT
+                ? getUpperEdgeWh(epochSlot, share, tranche)
+                : getLowerEdgeWh(epochSlot, share, tranche);
     }
 
     /** Returns the cost of moving the load from {@code fromWh} to {@code toWh}. The opposite move has the opposite cost. */

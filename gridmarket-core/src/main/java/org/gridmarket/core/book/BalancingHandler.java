@@ -26,10 +26,12 @@ final class BalancingHandler implements FeederSlices.Listener {
         book.releaseWait.retrySlot(slot);
     }
 
+    /** No depth arrives during a suspension. A retry stops the timeouts of the trades that wait. */
     @Override
-    public void onRoundEnded(int slot) {
-        book.depthWait.recordRound(slot);
-        book.releaseWait.recordRound(slot);
+    public void onSuspended(int slot) {
+        if (isFillWaiting(slot)) {
+            onDepthGranted(slot);
+        }
     }
 
     @Override

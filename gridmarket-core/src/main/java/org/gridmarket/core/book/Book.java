@@ -35,8 +35,8 @@ final class Book {
     final Positions positions;
     final Ledger ledger;
     final FeederSlices slices;
-    final DepthWait depthWait = new DepthWait(this, DepthWait.ROUND_TIMEOUT_MILLIS);
-    final DepthWait releaseWait = new DepthWait(this, DepthWait.PROGRESS_TIMEOUT_MILLIS);
+    final DepthWait depthWait = new DepthWait(this);
+    final DepthWait releaseWait = new DepthWait(this);
     final ReleaseCredits releaseCredits = new ReleaseCredits();
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final FillCloser fillCloser = new FillCloser(this);

@@ -1,88 +1,83 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.ShardClock;
 
 /**
- * Makes a feeder's fills, or its releases, beyond its slice wait for balancing rounds, so that they do not trade at the next
+ * Makes a feeder's fills, or its releases, beyond its slice wait for a balancing round, so that they do not trade at the next
  * tranche's price while other feeders hold better depth. After a timeout, or while the root is unreachable, they trade at that price.
  */
 final class DepthWait {
-    /** How long a fill waits for the result of a round. */
-    static final int ROUND_TIMEOUT_MILLIS = 3000;
-
-    /** How long a trade waits while no part of it executes. Between shards, it needs several rounds to pass a tranche edge. */
-    static final int PROGRESS_TIMEOUT_MILLIS = 10_000;
+    private static final int TIMEOUT_MILLIS = 3000;
 
     /** On a fast clock, a wait that begins at the gate must end before its slot starts. See journal/supply-depth.md. */
-    private static final int MARKET_TIMEOUT_MILLIS = 90_000;
+    static final int MARKET_TIMEOUT_MILLIS = 90_000;
 
-    private static final long NO_DEADLINE = Long.MAX_VALUE;
+    private record Deadline(long realMillis, long marketMillis) {
+        boolean hasPassed(ShardClock clock) {
+            return clock.getRealMillis() >= realMillis || clock.getMarketMillis() >= marketMillis;
+        }
+
+        Deadline transfer(Codec codec) {
+            return new Deadline(codec.transfer(realMillis), codec.transfer(marketMillis));
+        }
+    }
 
     private final Book book;
-    private final int roundTimeoutMillis;
     private final BitSet waitingSlots = new BitSet();
-    private long deadlineMillis = NO_DEADLINE;
-    private long progressDeadlineMillis = NO_DEADLINE;
-    private long marketDeadlineMillis = NO_DEADLINE;
+    private final NavigableMap<Long, Deadline> deadlinesByOrder = new TreeMap<>();
 
     /** Whether a slot has been retried since {@link #pollRetry}. */
     private boolean retryDue;
 
-    DepthWait(Book book, int roundTimeoutMillis) {
-        this.roundTimeoutMillis = roundTimeoutMillis;
+    DepthWait(Book book) {
         this.book = book;
     }
 
     /**
-     * Returns the part of a trade of {@code energyWh} in {@code row} that must wait, and starts its timeout.
+     * Returns the part of a trade of {@code energyWh} in {@code row} that must wait, and starts the timeout of its order.
      *
      * @param avoidsSpread whether the part beyond the slice waits. In a suspended slot all of the trade waits, without a timeout
      */
-    long deferExcess(int row, long energyWh, boolean avoidsSpread) {
-        boolean suspended = book.slices.isSuspended(Horizon.toSlot(row));
-        long excessWh = suspended ? energyWh : avoidsSpread ? book.maker.computeExcessWh(row, energyWh) : 0;
-        if (excessWh > 0 && suspended) {
-            restartTimeouts();
-        }
-        if (excessWh == 0 || hasExpired() || !book.boundary.canReachRoot()) {
+    long deferExcess(int order, int row, long energyWh, boolean avoidsSpread) {
+        int slot = Horizon.toSlot(row);
+        long excessWh =
+                book.slices.isSuspended(slot) ? energyWh : avoidsSpread ? book.maker.computeExcessWh(row, energyWh) : 0;
+        if (excessWh == 0 || !book.boundary.canReachRoot()) {
             return 0;
         }
-        if (deadlineMillis == NO_DEADLINE) {
-            restartTimeouts();
+        if (book.slices.awaitsLevel(slot)) {
+            resetTimeout(order);
+        } else if (getOrCreateDeadline(order).hasPassed(book.horizon.getClock())) {
+            return 0;
         }
-        waitingSlots.set(Horizon.toSlot(row));
+        waitingSlots.set(slot);
         return excessWh;
     }
 
-    void restartTimeouts() {
-        recordProgress();
-        marketDeadlineMillis = book.horizon.getClock().getMarketMillis() + MARKET_TIMEOUT_MILLIS;
+    private Deadline getOrCreateDeadline(int order) {
+        ShardClock clock = book.horizon.getClock();
+        return deadlinesByOrder.computeIfAbsent(
+                (long) order,
+                key -> new Deadline(
+                        clock.getRealMillis() + TIMEOUT_MILLIS, clock.getMarketMillis() + MARKET_TIMEOUT_MILLIS));
     }
 
-    /** Restarts the real timeouts after part of a waiting trade has executed, because a round brings at most one slice of a tranche. */
-    void recordProgress() {
-        progressDeadlineMillis = book.horizon.getClock().getRealMillis() + PROGRESS_TIMEOUT_MILLIS;
-        deadlineMillis = book.horizon.getClock().getRealMillis() + roundTimeoutMillis;
-    }
-
-    /** Restarts the round timeout after a round for {@code slot} has ended. */
-    void recordRound(int slot) {
-        if (waitingSlots.get(slot)) {
-            deadlineMillis =
-                    Math.min(progressDeadlineMillis, book.horizon.getClock().getRealMillis() + roundTimeoutMillis);
+    /** Gives the order's next wait a whole timeout. */
+    void resetTimeout(int order) {
+        if (!deadlinesByOrder.isEmpty()) {
+            deadlinesByOrder.remove((long) order);
         }
     }
 
-    private boolean hasExpired() {
-        return book.horizon.getClock().getRealMillis() >= deadlineMillis
-                || book.horizon.getClock().getMarketMillis() >= marketDeadlineMillis;
-    }
-
     boolean isWaiting() {
-        return deadlineMillis != NO_DEADLINE && !waitingSlots.isEmpty();
+        return !waitingSlots.isEmpty();
     }
 
     boolean isWaitingIn(int slot) {
@@ -104,17 +99,22 @@ final class DepthWait {
     }
 
     void retryIfExpired() {
-        while (isWaiting() && hasExpired()) {
-            retrySlot(waitingSlots.nextSetBit(0));
+        if (isWaiting()
+                && (!book.boundary.canReachRoot()
+                        || deadlinesByOrder.values().stream().anyMatch(this::hasPassed))) {
+            while (isWaiting()) {
+                retrySlot(waitingSlots.nextSetBit(0));
+            }
         }
     }
 
-    /** Ends the wait if a pass over the queue has left no fill waiting. */
+    private boolean hasPassed(Deadline deadline) {
+        return deadline.hasPassed(book.horizon.getClock());
+    }
+
+    /** Ends the waits that have expired before a pass over the queue, or all if it has left no trade waiting. */
     void finishPass() {
-        if (waitingSlots.isEmpty()) {
-            deadlineMillis = NO_DEADLINE;
-            marketDeadlineMillis = NO_DEADLINE;
-        }
+        deadlinesByOrder.values().removeIf(deadline -> !isWaiting() || hasPassed(deadline));
     }
 
     void closeSlot() {
@@ -122,12 +122,16 @@ final class DepthWait {
     }
 
     void transfer(Codec codec) {
+        Deadline blank = new Deadline(0, 0);
         if (codec.getVersion() > 1) {
             codec.transferBits(waitingSlots);
-            deadlineMillis = codec.transfer(deadlineMillis);
-            marketDeadlineMillis = codec.transfer(marketDeadlineMillis);
         }
-        progressDeadlineMillis = codec.getVersion() > 2 ? codec.transfer(progressDeadlineMillis) : deadlineMillis;
-        retryDue = codec.getVersion() > 2 && codec.transfer(retryDue);
+        if (codec.getVersion() > 2) {
+            codec.transferMap(deadlinesByOrder, blank, deadline -> deadline.transfer(codec));
+            retryDue = codec.transfer(retryDue);
+        } else if (codec.getVersion() == 2) {
+            // That version has one deadline for the feeder, which still causes a retry.
+            deadlinesByOrder.put((long) OrderTable.NONE, blank.transfer(codec));
+        }
     }
 }

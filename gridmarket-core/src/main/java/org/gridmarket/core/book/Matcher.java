@@ -39,6 +39,9 @@ final class Matcher {
     /** The energy of the order being filled that waits for a balancing round. */
     private long waitingWh;
 
+    /** The energy of that order in the current slot that waits, or that its limit price has stopped. */
+    private long slotDemandWh;
+
     /** The supply spread that an order at its command may still pay instead of waiting for depth, or -1. */
     private long spreadBudget = -1;
 
@@ -68,6 +71,7 @@ final class Matcher {
     /** Fills the order at its command. If its advance limit allows a whole fill, it pays a small spread rather than wait for depth. */
     void fillAtCommand(int order) {
         if (orders.getUnfilledWh(order) > 0) {
+            book.depthWait.resetTimeout(order);
             long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
             spreadBudget = advanceLimitWh >= orders.getEnergyWh(order)
                     ? IntegerMath.clamp(
@@ -108,6 +112,7 @@ final class Matcher {
             }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
+            slotDemandWh = 0;
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
                 long unfilledWh = orders.getUnfilledWh(order) - waitingWh;
                 if (!limited) {
@@ -153,12 +158,15 @@ final class Matcher {
         waitingWh += deferredWh;
         energyWh -= deferredWh;
         if (energyWh < availableWh) {
-            book.slices.requestDepth(getSegmentRow(order), availableWh - energyWh);
+            slotDemandWh += availableWh - energyWh;
+            book.slices.requestFillDepth(
+                    order,
+                    getSegmentRow(order),
+                    slotDemandWh + energyWh,
+                    energyWh,
+                    evaluator.getMaxCost(segments.getSlot()));
         }
         if (energyWh > 0) {
-            if (deferredWh > 0) {
-                book.depthWait.recordProgress();
-            }
             int seconds = segments.getSeconds(segment);
             int watts = computeFillWatts(segment, energyWh, maxWatts);
             if (orders.isBelowMinimum(order, watts)) {
@@ -189,6 +197,7 @@ final class Matcher {
         // In the running slot, a wait would lose energy. But without a share, the slots' costs do not show which is
         // cheapest.
         long excessWh = book.depthWait.deferExcess(
+                order,
                 row,
                 energyWh,
                 !paysSpread && !evaluator.namesQuote() && (segments.getSlot() > 0 || !book.slices.hasShare()));

@@ -57,6 +57,7 @@ final class QueueServer {
     }
 
     void serveOrders() {
+        book.slices.beginQueuePass();
         int[] openRows = book.offers.reopenImprovedRows();
         for (Direction direction : Direction.BOTH) {
             serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));

@@ -39,6 +39,7 @@ final class Releaser {
     void releaseExcess(int order) {
         if (!orders.isReleasePending(order)) {
             book.releaseCredits.closeAccounts(order);
+            book.releaseWait.resetTimeout(order);
         }
         boolean pending = plan.compute(orders, order, schedule);
         if (pending && !book.horizon.getClock().isCurrentQuoteValid()) {
@@ -46,9 +47,14 @@ final class Releaser {
         } else if (pending) {
             pending = false;
             prefetchReleasedSlots();
+            int previousRow = -1;
+            long waitingWh = 0;
             for (int fill = schedule.size() - 1; fill >= 0; fill--) {
                 if (plan.getReleasedWatts(schedule, fill) > 0) {
-                    pending |= awaitDepth(order, fill);
+                    int row = getReleaseRow(order, fill);
+                    waitingWh = awaitDepth(order, fill, row == previousRow ? waitingWh : 0);
+                    previousRow = row;
+                    pending |= waitingWh > 0;
                     if (!releaseFill(order, fill)) {
                         pending = true;
                         awaitHeadroom(order, fill);
@@ -67,25 +73,23 @@ final class Releaser {
                 && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
     }
 
-    /** Takes the part of the fill's release that waits for a balancing round out of the plan, and returns whether there is one. */
-    private boolean awaitDepth(int order, int fill) {
+    /**
+     * Takes the part of the fill's release that waits for a balancing round out of the plan.
+     *
+     * @param waitingWh the energy of the order's later fills in the slot that waits
+     * @return {@code waitingWh} plus that part
+     */
+    private long awaitDepth(int order, int fill, long waitingWh) {
         int row = getReleaseRow(order, fill);
         long energyWh = plan.getReleasedWh(schedule, fill);
-        boolean losing = losesRefund(row, fill, 0);
-        if (losing && !orders.isReleasePending(order)) {
-            book.releaseWait.restartTimeouts();
-        }
-        long deferredWh = book.releaseWait.deferExcess(row, energyWh, losing);
+        long deferredWh = book.releaseWait.deferExcess(order, row, energyWh, losesRefund(row, fill, 0));
         if (deferredWh == 0) {
-            return false;
+            return waitingWh;
         }
-        book.slices.requestDepth(row, deferredWh);
+        book.slices.requestReleaseDepth(order, row, waitingWh + deferredWh);
         book.releaseCredits.openAccount(order, book.horizon.toEpochSlot(Horizon.toSlot(row)));
         plan.deferRelease(schedule, fill, deferredWh, orders.getMinWatts(order));
-        if (plan.getReleasedWh(schedule, fill) > 0) {
-            book.releaseWait.restartTimeouts();
-        }
-        return true;
+        return waitingWh + deferredWh;
     }
 
     /** Returns whether the slice would lower the refund of the fill's planned release, after {@code releasedWh} in its slot. */
@@ -139,6 +143,7 @@ final class Releaser {
         if (due) {
             retryDue = false;
             awaitedRows.clear();
+            book.slices.beginReleasePass();
         }
         return due;
     }

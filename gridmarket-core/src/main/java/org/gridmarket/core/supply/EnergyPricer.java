@@ -1,6 +1,5 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
@@ -29,9 +28,7 @@ public final class EnergyPricer {
             return boundary.getEnergyPrice(row);
         }
         Direction direction = Horizon.toDirection(row);
-        SupplySlice slice = slices.getSlice(slot);
-        long netWh = slices.getNetWh(slot) + direction.getSign() * tradedWh;
-        return slice.curves().getPrice(slice.findTranche(netWh, direction == Direction.IMPORT));
+        return slices.getEdges(slot, direction).findPrice(slices.getNetWh(slot) + direction.getSign() * tradedWh);
     }
 
     public int computeSlippage(int row, long energyWh) {
@@ -48,7 +45,7 @@ public final class EnergyPricer {
         long importWh = Horizon.toDirection(row).getSign() * energyWh;
         return isFlat(row, energyWh)
                 ? importWh * boundary.getEnergyPrice(row)
-                : slices.getSlice(slot).computeDeviceAmount(slices.getNetWh(slot), importWh);
+                : slices.getEdges(slot, Horizon.toDirection(row)).computeAmount(slices.getNetWh(slot), energyWh);
     }
 
     public long computeSpread(int row, long energyWh) {
@@ -65,9 +62,20 @@ public final class EnergyPricer {
             return 0;
         }
         Direction direction = Horizon.toDirection(row);
-        SupplySlice slice = slices.getSlice(Horizon.toSlot(row));
-        long edgeWh = direction.getSign() * slice.getEdgeWh(slice.findLevelTranche(), direction == Direction.IMPORT);
-        return IntegerMath.clamp(rows.get(row, Row.NET_WH) + energyWh - edgeWh, 0, energyWh);
+        int slot = Horizon.toSlot(row);
+        int sign = direction.getSign();
+        SupplySlice slice = slices.getSlice(slot);
+        SliceEdges edges = slices.getEdges(slot, direction);
+        SupplierPayment payment = slices.getPayment(slot);
+        long netWh = slices.getNetWh(slot);
+        for (int tranche = slice.findLevelTranche(); ; tranche += sign) {
+            long depthWh = Math.max(0, sign * (edges.getEndWh(tranche) - netWh));
+            long treeDepthWh = sign * (payment.getEndWh(tranche, direction) - netWh);
+            if (depthWh >= energyWh
+                    || treeDepthWh - depthWh > slice.signal().round().roundingWh()) {
+                return Math.max(0, energyWh - depthWh);
+            }
+        }
     }
 
     private boolean isFlat(int row, long energyWh) {
@@ -87,8 +95,7 @@ public final class EnergyPricer {
             addNetImport(slot, importWh);
             return amount;
         }
-        SupplySlice slice = slices.getSlice(slot);
-        long amount = slice.computeDeviceAmount(slices.getNetWh(slot), importWh);
+        long amount = computeAmount(row, Math.abs(importWh));
         long supplyAmount = slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh);
         ledger.postSupply(slot, supplyAmount);
         ledger.postSupplySpread(slot, amount - supplyAmount);

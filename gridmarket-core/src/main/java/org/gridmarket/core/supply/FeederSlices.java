@@ -7,6 +7,8 @@ import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.DepthDemands;
+import org.gridmarket.core.allowance.EdgeValues;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SliceReport;
@@ -29,7 +31,7 @@ public final class FeederSlices {
         /** The depth that an order requested in {@code slot} has arrived, or the slot is no longer suspended. */
         void onDepthGranted(int slot);
 
-        void onRoundEnded(int slot);
+        void onSuspended(int slot);
 
         /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
         boolean isFillWaiting(int slot);
@@ -49,10 +51,9 @@ public final class FeederSlices {
     /** The epoch slot from which slots have entered the horizon since they were last priced. */
     private long unpricedEpochSlot;
 
-    private SlotValues demandsWh = SlotValues.ZEROS;
-
-    /** The new demand that the last round's level had no room for. A round that follows at once serves it. */
-    private SlotValues carriedDemandsWh = SlotValues.ZEROS;
+    // A demand counts until its trade has been tried again, so that no round takes granted depth back before that.
+    private final WaitingTrades waitingFills = new WaitingTrades();
+    private final WaitingTrades waitingReleases = new WaitingTrades();
 
     private final ReliefLoads reliefLoads = new ReliefLoads();
     private final BitSet requestedSlots = new BitSet();
@@ -93,16 +94,33 @@ public final class FeederSlices {
     }
 
     SupplySlice getSlice(int slot) {
+        return SupplySlice.of(curves, horizon.toEpochSlot(slot), signal);
+    }
+
+    /** Returns the slot's edges after the result of the open round and of relief that is worst for a trade in {@code direction}. */
+    SliceEdges getEdges(int slot, Direction direction) {
         long epochSlot = horizon.toEpochSlot(slot);
-        long preparedWh =
-                signal.round().open() ? link.getSliceReport().preparedWh().get(epochSlot) : 0;
-        if (suspendedSlots.get(slot) && !signal.round().isPreparing(epochSlot)) {
-            // No price may be better than that of the last known level.
-            preparedWh = SupplySlice.of(curves, epochSlot, signal).computeBalancingTransferWh(reportedWh[slot], 0);
+        SupplySlice slice = getSlice(slot);
+        int sign = direction.getSign();
+        long preparedReliefWh = Math.min(0, sign * reliefLoads.getPreparedWh(epochSlot));
+        long unpreparedReliefWh = Math.min(0, sign * reliefLoads.getUnpreparedWh(epochSlot));
+        return new SliceEdges(curves, epochSlot, direction, edge -> {
+            long pendingWh = Math.min(sign * getPendingMoveWh(slot, slice, edge), preparedReliefWh);
+            return slice.getPositionWh(edge) + sign * (pendingWh + unpreparedReliefWh);
+        });
+    }
+
+    private long getPendingMoveWh(int slot, SupplySlice slice, int edge) {
+        if (signal.round().isPreparing(slice.epochSlot())) {
+            SliceReport reply = link.getSliceReport();
+            return reply.preparedWh().get(slice.epochSlot())
+                    + reply.preparedOffsetsWh().get(slice.epochSlot(), edge);
         }
-        return SupplySlice.of(curves, epochSlot, signal)
-                .withPendingTransfer(preparedWh, reliefLoads.getPreparedWh(epochSlot))
-                .withPendingTransfer(reliefLoads.getUnpreparedWh(epochSlot), 0);
+        // In a suspended slot, no price may be better than that of the last known level.
+        return suspendedSlots.get(slot)
+                ? slice.computeBalancingTransferWh(reportedWh[slot])
+                        + slice.computeOffsetChangeWh(edge, DepthDemands.NONE)
+                : 0;
     }
 
     SupplierPayment getPayment(int slot) {
@@ -115,6 +133,11 @@ public final class FeederSlices {
      */
     public boolean isSuspended(int slot) {
         return suspendedSlots.get(slot) && hasShare() && boundary.canReachRoot();
+    }
+
+    /** Returns whether the slice is not valid until a round has measured the slot's level. Until then it gets no depth. */
+    public boolean awaitsLevel(int slot) {
+        return suspendedSlots.get(slot);
     }
 
     /** Returns whether the feeder has a share of the supply, which a new one gets from its first round. */
@@ -156,18 +179,48 @@ public final class FeederSlices {
         return getNetWh(slot) - reliefLoads.getUnpreparedWh(horizon.toEpochSlot(slot));
     }
 
-    /** Requests {@code energyWh} more at the present price in the row's direction, from the other feeders' slices. */
-    public void requestDepth(int row, long energyWh) {
+    /**
+     * Sets the depth that the order needs from the other feeders' slices, as far as the supply point has it at {@code maxEnergyCost}.
+     *
+     * @param filledWh the part of {@code energyWh} that the caller is about to fill
+     */
+    public void requestFillDepth(int order, int row, long energyWh, long filledWh, long maxEnergyCost) {
         int slot = Horizon.toSlot(row);
-        if (hasEdges(slot) && !boundary.isRoot() && !suspendedSlots.get(slot)) {
-            long[] values = new long[horizon.getSlotCount()];
-            demandsWh.addTo(values, horizon.toEpochSlot(0));
-            values[slot] =
-                    IntegerMath.saturate(values[slot] + Horizon.toDirection(row).getSign() * energyWh);
-            demandsWh = SlotValues.copyOf(horizon.toEpochSlot(0), values);
-            requestedSlots.set(slot);
-            reportDue = true;
+        if (hasEdges(slot) && !boundary.isRoot()) {
+            Direction direction = Horizon.toDirection(row);
+            long treeDepthWh = getPayment(slot).computeDepthWh(getNetWh(slot), direction, maxEnergyCost);
+            long demandWh = Math.min(energyWh, treeDepthWh) - filledWh;
+            if (demandWh > 0) {
+                waitingFills.setDemand(horizon.toEpochSlot(slot), direction, order, demandWh);
+                reportDemand(slot);
+            }
         }
+    }
+
+    /** Sets the depth that the order's release needs in the row's direction, until {@link #beginReleasePass}. */
+    public void requestReleaseDepth(int order, int row, long energyWh) {
+        waitingReleases.setDemand(horizon.toEpochSlot(Horizon.toSlot(row)), Horizon.toDirection(row), order, energyWh);
+        reportDemand(Horizon.toSlot(row));
+    }
+
+    private void reportDemand(int slot) {
+        requestedSlots.set(slot);
+        reportDue = true;
+    }
+
+    /** Must precede a pass over all pending releases, in which those that still wait request their depth again. */
+    public void beginReleasePass() {
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            if (waitingReleases.hasDemand(horizon.toEpochSlot(slot))) {
+                waitingReleases.removeSlot(horizon.toEpochSlot(slot));
+                reportDemand(slot);
+            }
+        }
+    }
+
+    /** Must precede a pass over the queue, in which the orders of the granted slots request the depth that they still need. */
+    public void beginQueuePass() {
+        heldSlots.stream().forEach(slot -> waitingFills.removeSlot(horizon.toEpochSlot(slot)));
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
@@ -201,8 +254,6 @@ public final class FeederSlices {
         reportDue |= signal.share() != oldSignal.share();
         if (signal.round().isOpenUnlike(oldSignal.round())) {
             prepare();
-        } else if (!signal.round().open()) {
-            carriedDemandsWh = SlotValues.ZEROS;
         }
         affectedSlots.set(curvesChanged ? 0 : firstNewSlot, horizon.getSlotCount());
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
@@ -243,6 +294,9 @@ public final class FeederSlices {
     }
 
     private void suspendSlot(int slot) {
+        if (!suspendedSlots.get(slot)) {
+            listener.onSuspended(slot);
+        }
         suspendedSlots.set(slot);
         requestedSlots.set(slot);
         reportDue = true;
@@ -267,8 +321,13 @@ public final class FeederSlices {
                 || signal.round().importsWh().get(epochSlot)
                         != oldSignal.round().importsWh().get(epochSlot)
                 || signal.round().getLevelWh(epochSlot) != oldSignal.round().getLevelWh(epochSlot)
-                || signal.transferredWh().get(epochSlot)
-                        != oldSignal.transferredWh().get(epochSlot);
+                || hasMovedEdges(epochSlot, oldSignal);
+    }
+
+    private boolean hasMovedEdges(long epochSlot, SliceSignal oldSignal) {
+        return signal.transferredWh().get(epochSlot)
+                        != oldSignal.transferredWh().get(epochSlot)
+                || !signal.offsetsWh().hasSameValues(oldSignal.offsetsWh(), epochSlot);
     }
 
     /** Posts the difference that the new signal makes to the supplier's payment. */
@@ -290,25 +349,24 @@ public final class FeederSlices {
     /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */
     private boolean applyResult(int slot, SliceSignal oldSignal) {
         long epochSlot = horizon.toEpochSlot(slot);
-        SupplySlice before = SupplySlice.of(curves, epochSlot, oldSignal);
-        SupplySlice after = SupplySlice.of(curves, epochSlot, signal);
-        long transferWh = after.transferredWh() - before.transferredWh();
-        if (transferWh != 0 || after.share() != before.share() || after.levelWh() != before.levelWh()) {
+        boolean moved = hasMovedEdges(epochSlot, oldSignal);
+        if (moved
+                || signal.share() != oldSignal.share()
+                || signal.round().getLevelWh(epochSlot) != oldSignal.round().getLevelWh(epochSlot)) {
             changedSlots.set(slot);
         }
         if (!oldSignal.round().isPreparing(epochSlot) || !oldSignal.round().isOpenUnlike(signal.round())) {
             return false;
         }
         reliefLoads.commitTransfer(epochSlot);
-        listener.onRoundEnded(slot);
         reportDue |= link.getSliceReport().repairCounts().get(epochSlot) != 0;
         boolean granted = awaitedSlots.get(slot)
-                && (transferWh != 0 || oldSignal.round().isRepairing(epochSlot) || listener.isFillWaiting(slot));
-        // Another round would take granted depth back before an order can use it.
+                && (moved || heldSlots.get(slot) || requestedSlots.get(slot) || listener.isFillWaiting(slot));
+        // The pass over the queue requests the next round.
         changedSlots.set(slot, !granted && changedSlots.get(slot));
         if (!granted && awaitedSlots.get(slot)) {
-            requestedSlots.set(slot);
-            reportDue = true;
+            removeDemands(epochSlot);
+            reportDemand(slot);
         }
         heldSlots.set(slot, granted);
         awaitedSlots.clear(slot);
@@ -319,59 +377,85 @@ public final class FeederSlices {
         BalancingRound round = signal.round();
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] preparedWh = new long[horizon.getSlotCount()];
-        long[] unmetDemandsWh = new long[horizon.getSlotCount()];
-        demandsWh.addTo(unmetDemandsWh, firstEpochSlot);
+        DepthDemands demands = collectDemands();
         for (int slot = 0; slot < preparedWh.length; slot++) {
             long epochSlot = firstEpochSlot + slot;
             if (round.isPreparing(epochSlot)) {
-                long demandWh = (demandsWh.get(epochSlot) != 0 ? demandsWh : carriedDemandsWh).get(epochSlot);
-                unmetDemandsWh[slot] = 0;
                 if (round.isRepairing(epochSlot)) {
                     reliefLoads.prepareTransfer(epochSlot);
                 }
                 if (hasEdges(slot)) {
-                    SupplySlice slice = SupplySlice.of(curves, epochSlot, signal);
-                    preparedWh[slot] = slice.computeBalancingTransferWh(
-                            getBalancedWh(slot), round.isRepairing(epochSlot) ? 0 : demandWh);
-                    unmetDemandsWh[slot] = slice.computeOvershootWh(getBalancedWh(slot) - preparedWh[slot] + demandWh);
+                    preparedWh[slot] = getSlice(slot).computeBalancingTransferWh(getBalancedWh(slot));
                 }
                 if (round.isSuspended(epochSlot)) {
                     rescaledSlots.clear(slot);
                 } else if (!rescaledSlots.get(slot)) {
                     suspendedSlots.clear(slot);
                 }
-                awaitedSlots.set(slot, demandWh != 0);
-                requestedSlots.clear(slot);
+                awaitedSlots.set(slot, waitingFills.hasDemand(epochSlot) || waitingReleases.hasDemand(epochSlot));
+                requestedSlots.set(slot, demands.exceeds(round.demands(), epochSlot));
             }
         }
-        carriedDemandsWh = collectValues(
-                slot -> round.isPreparing(firstEpochSlot + slot) && demandsWh.get(firstEpochSlot + slot) != 0
-                        ? unmetDemandsWh[slot]
-                        : 0);
-        demandsWh = collectValues(slot -> round.isPreparing(firstEpochSlot + slot) ? 0 : unmetDemandsWh[slot]);
         sendReport(
                 round.id(),
                 SlotValues.copyOf(firstEpochSlot, preparedWh),
-                SlotValues.copyOf(firstEpochSlot, unmetDemandsWh));
+                EdgeValues.collectSlots(firstEpochSlot, preparedWh.length, slot -> prepareOffsets(slot, demands)),
+                demands);
+    }
+
+    private long[] prepareOffsets(int slot, DepthDemands demands) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        if (!signal.round().isPreparing(epochSlot) || !hasEdges(slot)) {
+            return new long[0];
+        }
+        SupplySlice slice = getSlice(slot);
+        long[] changesWh = new long
+                [Math.max(
+                        curves.countTranches(epochSlot) - 1, signal.offsetsWh().countEdges(epochSlot))];
+        Arrays.setAll(changesWh, edge -> slice.computeOffsetChangeWh(edge, demands));
+        return changesWh;
+    }
+
+    private DepthDemands collectDemands() {
+        return DepthDemands.collectDirections(
+                direction -> collectValues(slot -> hasEdges(slot) ? computeDemandWh(slot, direction) : 0));
+    }
+
+    private long computeDemandWh(int slot, Direction direction) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        long waitingWh =
+                waitingFills.sumDemandsWh(epochSlot, direction) + waitingReleases.sumDemandsWh(epochSlot, direction);
+        return waitingWh > 0 ? IntegerMath.saturate(waitingWh) : getSlice(slot).computeMinDemandWh(direction);
+    }
+
+    private void removeDemands(long epochSlot) {
+        waitingFills.removeSlot(epochSlot);
+        waitingReleases.removeSlot(epochSlot);
     }
 
     /** Sets the slot's prices and flat limits, and requests a round if the slot needs one. */
     private void refreshSlot(int slot, Boundary.PriceListener priceListener) {
         SupplySlice slice = getSlice(slot);
         long netWh = getNetWh(slot);
-        int importTranche = slice.findTranche(netWh, true);
-        int exportTranche = slice.findTranche(netWh, false);
-        long endWh = slice.getEdgeWh(importTranche, true);
-        long startWh = slice.getEdgeWh(exportTranche, false);
+        SliceEdges importEdges = getEdges(slot, Direction.IMPORT);
+        SliceEdges exportEdges = getEdges(slot, Direction.EXPORT);
+        int importTranche = importEdges.findTranche(netWh);
+        int exportTranche = exportEdges.findTranche(netWh);
+        long endWh = importEdges.getEndWh(importTranche);
+        long startWh = exportEdges.getEndWh(exportTranche);
         boolean flat = importTranche == exportTranche;
         if (!boundary.isRoot()) {
             SupplierPayment payment = getPayment(slot);
             flat &= importTranche == payment.findTranche();
-            long highestWh = Math.min(slice.computeRequestThresholdWh(true), payment.getEdgeWh(true));
-            long lowestWh = Math.max(slice.computeRequestThresholdWh(false), payment.getEdgeWh(false));
+            long highestWh = Math.min(
+                    slice.computeRequestThresholdWh(Direction.IMPORT),
+                    payment.getEndWh(payment.findTranche(), Direction.IMPORT));
+            long lowestWh = Math.max(
+                    slice.computeRequestThresholdWh(Direction.EXPORT),
+                    payment.getEndWh(payment.findTranche(), Direction.EXPORT));
             endWh = Math.min(endWh, highestWh + 1);
             startWh = Math.max(startWh, lowestWh - 1);
-            if (netWh < lowestWh || netWh > highestWh) {
+            if (netWh < lowestWh || netWh > highestWh || slice.lacksDepth(netWh)) {
                 flat = false;
                 requestRound(slot);
             }
@@ -419,11 +503,12 @@ public final class FeederSlices {
 
     public void report() {
         if (isReportDue()) {
-            sendReport(0, SlotValues.ZEROS, demandsWh);
+            sendReport(0, SlotValues.ZEROS, EdgeValues.ZEROS, collectDemands());
         }
     }
 
-    private void sendReport(long preparedRoundId, SlotValues preparedWh, SlotValues reportedDemandsWh) {
+    private void sendReport(
+            long preparedRoundId, SlotValues preparedWh, EdgeValues preparedOffsetsWh, DepthDemands demands) {
         reportDue = false;
         long firstEpochSlot = horizon.toEpochSlot(0);
         SlotValues importsWh =
@@ -436,21 +521,22 @@ public final class FeederSlices {
                 preparedRoundId,
                 preparedWh,
                 importsWh,
-                reportedDemandsWh,
+                demands,
                 collectFlags(requestedSlots),
                 SlotValues.ZEROS,
                 importsWh,
                 collectFlags(rescaledSlots),
                 collectValues(slot -> needsRepair(slot) ? 1 : 0),
-                signal.share()));
+                signal.share(),
+                preparedOffsetsWh));
     }
 
     private boolean needsRepair(int slot) {
         long epochSlot = horizon.toEpochSlot(slot);
         return hasEdges(slot)
                 && (reliefLoads.hasClosedTrades(epochSlot)
-                        || (signal.round().isPreparing(epochSlot)
-                                && SupplySlice.of(curves, epochSlot, signal).isBeyondTranche(getBalancedWh(slot))));
+                        || (signal.round().isRepairing(epochSlot)
+                                && getSlice(slot).isBeyondTranche(getBalancedWh(slot))));
     }
 
     private SlotValues collectFlags(BitSet slots) {
@@ -466,6 +552,7 @@ public final class FeederSlices {
     public void closeSlot() {
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
+        removeDemands(horizon.toEpochSlot(0));
         reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
     }
@@ -480,14 +567,18 @@ public final class FeederSlices {
         signal = link.getSliceSignal();
         if (codec.getVersion() > 1) {
             unpricedEpochSlot = codec.transfer(unpricedEpochSlot);
-            demandsWh = demandsWh.transfer(codec);
+            if (codec.getVersion() == 2) {
+                // That version's demands name no order. The orders request their depth again.
+                SlotValues.ZEROS.transfer(codec);
+            }
             listSlotSets().forEach(codec::transferBits);
             reportDue = codec.transfer(reportDue);
         }
         if (codec.getVersion() > 2) {
             codec.transferBits(suspendedSlots);
             reportedWh = codec.transfer(reportedWh);
-            carriedDemandsWh = carriedDemandsWh.transfer(codec);
+            waitingFills.transfer(codec);
+            waitingReleases.transfer(codec);
             reliefLoads.transfer(codec);
         } else {
             Arrays.setAll(reportedWh, this::getNetWh);

@@ -30,8 +30,8 @@ final class ShareDivider {
             freeShare -= Math.max(0, newShare - getHeldShare(child));
             SliceSignal signal = child.getSliceSignal();
             if (newShare != signal.share()) {
-                child.setSliceSignal(
-                        new SliceSignal(newShare, signal.round(), signal.transferredWh(), signal.cutOff()));
+                child.setSliceSignal(new SliceSignal(
+                        newShare, signal.round(), signal.transferredWh(), signal.offsetsWh(), signal.cutOff()));
             }
         }
     }

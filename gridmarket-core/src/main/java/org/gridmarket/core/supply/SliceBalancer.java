@@ -6,15 +6,21 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.DepthDemands;
+import org.gridmarket.core.allowance.EdgeValues;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.SliceReport;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
@@ -119,39 +125,84 @@ public final class SliceBalancer {
         boolean committing = oldRound.isOpenUnlike(signal.round());
         long[][] transferredWh = new long[children.length][horizon.getSlotCount()];
         long[] totalsWh = new long[horizon.getSlotCount()];
-        SlotValues[] preparedWh = new SlotValues[children.length];
+        SliceReport[] replies = new SliceReport[children.length];
         for (int index = 0; index < children.length; index++) {
             children[index].getSliceSignal().transferredWh().addTo(transferredWh[index], firstEpochSlot);
             children[index].getSliceSignal().transferredWh().addTo(totalsWh, firstEpochSlot);
             SliceReport report = children[index].getSliceReport();
-            preparedWh[index] =
-                    committing && report.preparedRoundId() == oldRound.id() ? report.preparedWh() : SlotValues.ZEROS;
+            replies[index] = committing && report.preparedRoundId() == oldRound.id() ? report : SliceReport.NONE;
         }
+        EdgeValues totalOffsetsWh = EdgeValues.sumSlots(
+                firstEpochSlot,
+                totalsWh.length,
+                Arrays.stream(children)
+                        .map(child -> child.getSliceSignal().offsetsWh())
+                        .toList());
+        long[][][] offsetsWh = new long[totalsWh.length][0][];
         for (int slot = 0; slot < totalsWh.length && children.length > 0; slot++) {
             long epochSlot = firstEpochSlot + slot;
             long netWh = signal.transferredWh().get(epochSlot) - totalsWh[slot];
-            if (netWh != 0 || (committing && oldRound.isPreparing(epochSlot))) {
-                long[] transfersWh = divideTransfer(preparedWh, epochSlot, netWh);
+            if (netWh != 0
+                    || (committing && oldRound.isPreparing(epochSlot))
+                    || !signal.offsetsWh().hasSameValues(totalOffsetsWh, epochSlot)) {
+                long[] transfersWh =
+                        divideTransfer(replies, reply -> reply.preparedWh().get(epochSlot), netWh);
                 for (int index = 0; index < children.length; index++) {
                     transferredWh[index][slot] += transfersWh[index];
                 }
+                offsetsWh[slot] = commitOffsets(replies, epochSlot, transfersWh, totalOffsetsWh);
             }
         }
         for (int index = 0; index < children.length; index++) {
+            int childIndex = index;
+            SliceSignal sent = children[index].getSliceSignal();
             children[index].setSliceSignal(new SliceSignal(
-                    children[index].getSliceSignal().share(),
+                    sent.share(),
                     signal.round(),
                     SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
+                    EdgeValues.collectSlots(
+                            firstEpochSlot,
+                            offsetsWh.length,
+                            slot -> offsetsWh[slot].length == 0
+                                    ? sent.offsetsWh().copyValues(firstEpochSlot + slot)
+                                    : offsetsWh[slot][childIndex]),
                     !boundary.canReachRoot()));
         }
     }
 
+    /** Commits each edge of the slot by itself, and returns the children's new offsets from their loads after {@code transfersWh}. */
+    private long[][] commitOffsets(
+            SliceReport[] replies, long epochSlot, long[] transfersWh, EdgeValues totalOffsetsWh) {
+        int edgeCount = signal.offsetsWh().countEdges(epochSlot);
+        for (int index = 0; index < children.length; index++) {
+            edgeCount = Math.max(
+                    edgeCount, children[index].getSliceSignal().offsetsWh().countEdges(epochSlot));
+            edgeCount = Math.max(edgeCount, replies[index].preparedOffsetsWh().countEdges(epochSlot));
+        }
+        long netWh = Arrays.stream(transfersWh).sum();
+        long[][] offsetsWh = new long[children.length][edgeCount];
+        IntStream.range(0, edgeCount).forEach(edge -> {
+            long[] movesWh = divideTransfer(
+                    replies,
+                    reply -> reply.preparedWh().get(epochSlot)
+                            + reply.preparedOffsetsWh().get(epochSlot, edge),
+                    netWh + signal.offsetsWh().get(epochSlot, edge) - totalOffsetsWh.get(epochSlot, edge));
+            for (int index = 0; index < children.length; index++) {
+                offsetsWh[index][edge] =
+                        children[index].getSliceSignal().offsetsWh().get(epochSlot, edge)
+                                + movesWh[index]
+                                - transfersWh[index];
+            }
+        });
+        return offsetsWh;
+    }
+
     /** Returns the largest parts of the children's prepared transfers that sum to {@code netWh}. */
-    private static long[] divideTransfer(SlotValues[] preparedWh, long epochSlot, long netWh) {
-        long[] transfersWh = new long[preparedWh.length];
+    private static long[] divideTransfer(SliceReport[] replies, ToLongFunction<SliceReport> preparedWh, long netWh) {
+        long[] transfersWh = new long[replies.length];
         long excessWh = -netWh;
         for (int index = 0; index < transfersWh.length; index++) {
-            transfersWh[index] = preparedWh[index].get(epochSlot);
+            transfersWh[index] = preparedWh.applyAsLong(replies[index]);
             excessWh += transfersWh[index];
         }
         int sign = Long.signum(excessWh);
@@ -230,13 +281,24 @@ public final class SliceBalancer {
                 open ? signal.round().id() : 0,
                 open ? sumReachable(SliceReport::preparedWh) : SlotValues.ZEROS,
                 sumImports(),
-                sumReachable(SliceReport::demandsWh),
+                DepthDemands.collectDirections(
+                        direction -> sumReachable(report -> report.demands().getValues(direction))),
                 sumReachable(SliceReport::requestCounts),
                 sumRepublishedCounts(),
                 sumKnownImports(),
                 sumSuspendedCounts(),
                 sumReachable(SliceReport::repairCounts),
-                signal.share());
+                signal.share(),
+                open ? sumPreparedOffsets() : EdgeValues.ZEROS);
+    }
+
+    private EdgeValues sumPreparedOffsets() {
+        return EdgeValues.sumSlots(
+                horizon.toEpochSlot(0),
+                horizon.getSlotCount(),
+                reachableChildren.stream()
+                        .mapToObj(index -> children[index].getSliceReport().preparedOffsetsWh())
+                        .toList());
     }
 
     /** A child that is cut off cannot report its import, so it counts in every republished slot. */
@@ -300,7 +362,9 @@ public final class SliceBalancer {
                         || hasMissedTranche(report, epochSlot)));
         SlotValues requestedSlots = collectFlags(epochSlot -> urgentSlots.get(epochSlot) != 0
                 || (canBalance(report, epochSlot)
-                        && (report.requestCounts().get(epochSlot) > 0 || needsRepair(report, epochSlot))));
+                        && (report.requestCounts().get(epochSlot) > 0
+                                || needsRepair(report, epochSlot)
+                                || hasMissedDemand(report, epochSlot))));
         boolean requested = !requestedSlots.equals(SlotValues.ZEROS);
         // Only requests stay in the reports, so only they can wait for the budget.
         reportDue = requested && urgentSlots.equals(SlotValues.ZEROS) && !budget.allowsRound();
@@ -314,11 +378,18 @@ public final class SliceBalancer {
             boolean included = open && requestedSlots.get(epochSlot) != 0;
             boolean repairing = needsRepair(report, epochSlot);
             includedSlots[slot] = !included ? 0 : repairing ? BalancingRound.REPAIRING : 1;
-            long demandWh = repairing ? 0 : report.demandsWh().get(epochSlot);
-            levelsWh[slot] = included ? computeLevelWh(report, epochSlot, demandWh) : round.getLevelWh(epochSlot);
+            levelsWh[slot] = included ? computeLevelWh(report, epochSlot) : round.getLevelWh(epochSlot);
             importsWh[slot] = (included || round.isPreparing(epochSlot) ? report.knownImportsWh() : round.importsWh())
                     .get(epochSlot);
         }
+        DepthDemands demands = DepthDemands.collectDirections(direction -> collectValues(epochSlot -> {
+            if (!open || requestedSlots.get(epochSlot) == 0) {
+                return round.demands().getWh(epochSlot, direction);
+            }
+            return suspendedSlots.get(epochSlot) != 0 || needsRepair(report, epochSlot)
+                    ? 0
+                    : computeDemandWh(report, epochSlot, direction);
+        }));
         if (open) {
             budget.consumeRound(report.reachableCount());
         }
@@ -332,13 +403,19 @@ public final class SliceBalancer {
                 SlotValues.copyOf(firstEpochSlot, levelsWh),
                 collectFlags(epochSlot -> staysRepublished(report, epochSlot)),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
-                suspendedSlots);
+                suspendedSlots,
+                demands,
+                open ? computeRoundingWh(report) : round.roundingWh());
     }
 
     private SlotValues collectFlags(LongPredicate isSet) {
-        long[] flags = new long[horizon.getSlotCount()];
-        Arrays.setAll(flags, slot -> isSet.test(horizon.toEpochSlot(slot)) ? 1 : 0);
-        return SlotValues.copyOf(horizon.toEpochSlot(0), flags);
+        return collectValues(epochSlot -> isSet.test(epochSlot) ? 1 : 0);
+    }
+
+    private SlotValues collectValues(LongUnaryOperator valueOfEpochSlot) {
+        long[] values = new long[horizon.getSlotCount()];
+        Arrays.setAll(values, slot -> valueOfEpochSlot.applyAsLong(horizon.toEpochSlot(slot)));
+        return SlotValues.copyOf(horizon.toEpochSlot(0), values);
     }
 
     private boolean canBalance(SliceReport report, long epochSlot) {
@@ -357,9 +434,23 @@ public final class SliceBalancer {
         return signal.round().isPreparing(epochSlot)
                 && report.repairCounts().get(epochSlot) > 0
                 && canBalance(report, epochSlot)
-                && Math.abs((long) computeLevelWh(report, epochSlot, 0)
-                                - signal.round().getLevelWh(epochSlot))
-                        > computeRoundingWh(report);
+                && hasMissedLevel(report, epochSlot);
+    }
+
+    private boolean hasMissedLevel(SliceReport report, long epochSlot) {
+        return Math.abs((long) computeLevelWh(report, epochSlot)
+                        - signal.round().getLevelWh(epochSlot))
+                > computeRoundingWh(report);
+    }
+
+    /** Returns whether the replies have demand that their round may not meet, because it began with less, or with another level. */
+    private boolean hasMissedDemand(SliceReport report, long epochSlot) {
+        return signal.round().isPreparing(epochSlot)
+                && Direction.BOTH.stream().anyMatch(direction -> {
+                    long demandWh = computeDemandWh(report, epochSlot, direction);
+                    return demandWh > signal.round().demands().getWh(epochSlot, direction)
+                            || (demandWh > computeRoundingWh(report) && hasMissedLevel(report, epochSlot));
+                });
     }
 
     private static long computeRoundingWh(SliceReport report) {
@@ -386,29 +477,19 @@ public final class SliceBalancer {
     /** Only the replies to a round have every feeder's current load, which may lie outside the tranche of the level. */
     private boolean hasMissedTranche(SliceReport report, long epochSlot) {
         return signal.round().isPreparing(epochSlot)
-                && link.getCurves()
-                                .findTranche(
-                                        epochSlot, WHOLE_SHARE, signal.round().getLevelWh(epochSlot))
-                        != link.getCurves()
-                                .findTranche(
-                                        epochSlot,
-                                        WHOLE_SHARE,
-                                        computeLevelWh(
-                                                report,
-                                                epochSlot,
-                                                report.demandsWh().get(epochSlot)));
+                && curves.findTranche(epochSlot, WHOLE_SHARE, signal.round().getLevelWh(epochSlot))
+                        != curves.findTranche(epochSlot, WHOLE_SHARE, computeLevelWh(report, epochSlot));
     }
 
-    /** Returns the load of the reachable feeders, scaled to the whole tree, plus the demand that fits in its tranche. */
-    private int computeLevelWh(SliceReport report, long epochSlot, long reachableDemandWh) {
+    /** Returns the load of the reachable feeders, scaled to the whole tree. A tranche of which only rounding is left is used up. */
+    private int computeLevelWh(SliceReport report, long epochSlot) {
         long loadWh = scaleToWholeTree(report.importsWh().get(epochSlot), report);
-        long roundingWh = computeRoundingWh(report);
-        long demandWh = scaleToWholeTree(reachableDemandWh, report);
-        int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, loadWh + (demandWh < 0 ? -roundingWh : roundingWh));
-        return IntegerMath.saturate(IntegerMath.clamp(
-                loadWh + demandWh,
-                curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, tranche),
-                curves.getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche) - 1));
+        int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, loadWh + computeRoundingWh(report));
+        return IntegerMath.saturate(Math.max(loadWh, curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, tranche)));
+    }
+
+    private static long computeDemandWh(SliceReport report, long epochSlot, Direction direction) {
+        return IntegerMath.saturate(scaleToWholeTree(report.demands().getWh(epochSlot, direction), report));
     }
 
     private static long scaleToWholeTree(long energyWh, SliceReport report) {

@@ -5,6 +5,7 @@ import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
 
 /**
  * A feeder's part of the merit-order cost of one slot, as a function of its net import. The slot must have supply.
@@ -20,12 +21,22 @@ record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, 
         return curves.findTranche(epochSlot, WHOLE_SHARE, toTreeImportWh(reportedWh));
     }
 
-    /** Returns the feeder's net import at which further imports or exports take the tree out of {@link #findTranche}. */
-    long getEdgeWh(boolean importing) {
-        long edgeWh = importing
-                ? curves.getUpperEdgeWh(epochSlot, WHOLE_SHARE, findTranche())
-                : curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, findTranche());
-        return edgeWh - toTreeImportWh(0);
+    /** Returns the feeder's net import at which further trades in {@code direction} take the tree out of {@code tranche}. */
+    long getEndWh(int tranche, Direction direction) {
+        return curves.getEndWh(epochSlot, WHOLE_SHARE, tranche, direction) - toTreeImportWh(0);
+    }
+
+    /** Returns the energy that the whole curve offers from {@code netWh} in {@code direction} at a cost of at most {@code maxCost}. */
+    long computeDepthWh(long netWh, Direction direction, long maxCost) {
+        int sign = direction.getSign();
+        int firstTranche = curves.getFirstTranche(epochSlot);
+        long depthWh = 0;
+        for (int tranche = firstTranche; tranche < firstTranche + curves.countTranches(epochSlot); tranche++) {
+            if ((long) sign * curves.getPrice(tranche) <= maxCost) {
+                depthWh = Math.max(depthWh, sign * (getEndWh(tranche, direction) - netWh));
+            }
+        }
+        return depthWh;
     }
 
     /** Returns what the supplier gets for {@code importWh} more at {@code netWh}. */

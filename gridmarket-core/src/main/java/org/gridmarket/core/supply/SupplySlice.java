@@ -3,23 +3,13 @@ package org.gridmarket.core.supply;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.DepthDemands;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
 
-/**
- * One slot of a feeder's slice, as a function of the feeder's net import. The slot must have supply.
- *
- * @param minPendingWh the lowest transfer that an open round or a relief trade may still add to {@code transferredWh}, at most 0
- * @param maxPendingWh the highest such transfer, at least 0
- */
-record SupplySlice(
-        SupplyCurves curves,
-        long epochSlot,
-        int share,
-        long transferredWh,
-        long minPendingWh,
-        long maxPendingWh,
-        int levelWh) {
+/** One slot of a feeder's slice after the committed rounds, as a function of the feeder's net import. The slot must have supply. */
+record SupplySlice(SupplyCurves curves, long epochSlot, SliceSignal signal, long transferredWh, int levelWh) {
     /** Less depth than this is not worth a round. */
     private static final int MIN_SHARED_DEPTH_WH = 16;
 
@@ -30,95 +20,121 @@ record SupplySlice(
         return new SupplySlice(
                 curves,
                 epochSlot,
-                signal.share(),
+                signal,
                 signal.transferredWh().get(epochSlot),
-                0,
-                0,
                 signal.round().getLevelWh(epochSlot));
     }
 
-    /** Returns this slice with a further pending transfer: any part of {@code firstWh}, or else of {@code secondWh}. */
-    SupplySlice withPendingTransfer(long firstWh, long secondWh) {
-        return new SupplySlice(
-                curves,
-                epochSlot,
-                share,
-                transferredWh,
-                minPendingWh + Math.min(0, Math.min(firstWh, secondWh)),
-                maxPendingWh + Math.max(0, Math.max(firstWh, secondWh)),
-                levelWh);
+    private int countEdges() {
+        return curves.countTranches(epochSlot) - 1;
     }
 
-    /** Returns the transferred load after the pending transfer that is worst for a trade in that direction. */
-    private long getWorstTransferredWh(boolean importing) {
-        return transferredWh + (importing ? minPendingWh : maxPendingWh);
+    /** Returns the net import at which the slice has {@code edge}. */
+    long getPositionWh(int edge) {
+        return transferredWh + signal.offsetsWh().get(epochSlot, edge) + scaleEdge(edge, signal.share());
     }
 
-    /** Returns the tranche of the next Wh that is imported or exported at {@code netWh}. */
-    int findTranche(long netWh, boolean importing) {
-        return curves.findTranche(epochSlot, share, netWh - getWorstTransferredWh(importing) - (importing ? 0 : 1));
-    }
-
-    /** Returns the net import at which further imports or exports leave {@code tranche}. */
-    long getEdgeWh(int tranche, boolean importing) {
-        return getWorstTransferredWh(importing) + getLoadEdgeWh(tranche, importing);
-    }
-
-    private long getLoadEdgeWh(int tranche, boolean importing) {
-        return importing
-                ? curves.getUpperEdgeWh(epochSlot, share, tranche)
-                : curves.getLowerEdgeWh(epochSlot, share, tranche);
-    }
-
-    /** Returns what a device pays for {@code importWh}. */
-    long computeDeviceAmount(long netWh, long importWh) {
-        long loadWh = netWh - getWorstTransferredWh(importWh > 0);
-        return curves.computeCost(epochSlot, share, loadWh, loadWh + importWh);
+    private long scaleEdge(int edge, int share) {
+        return curves.getUpperEdgeWh(epochSlot, share, curves.getFirstTranche(epochSlot) + edge);
     }
 
     int findLevelTranche() {
         return curves.findTranche(epochSlot, WHOLE_SHARE, levelWh);
     }
 
+    /** Returns the direction of the trades that move the level toward {@code edge}. */
+    private Direction findDirection(int edge) {
+        return scaleEdge(edge, WHOLE_SHARE) > levelWh ? Direction.IMPORT : Direction.EXPORT;
+    }
+
+    /** Returns {@code share} of the energy from the level to the end of its tranche. */
+    private long computeDepthWh(Direction direction, int share) {
+        return Math.abs(
+                curves.getEndWh(epochSlot, share, findLevelTranche(), direction) - SupplyCurves.scale(levelWh, share));
+    }
+
     /**
      * Returns the net import at which the feeder has halved the distance from its share of the level to the tranche edge ahead, or
      * doubled that to the edge behind. In the second case its siblings lack the depth that it has gained.
      */
-    long computeRequestThresholdWh(boolean importing) {
-        long targetWh = SupplyCurves.scale(levelWh, share);
-        int tranche = findLevelTranche();
+    long computeRequestThresholdWh(Direction direction) {
         long distanceWh = Math.min(
-                Math.abs(getLoadEdgeWh(tranche, importing) - targetWh) / 2,
-                Math.abs(getLoadEdgeWh(tranche, !importing) - targetWh) + MIN_SHARED_DEPTH_WH);
-        return transferredWh + targetWh + (importing ? distanceWh : -distanceWh);
+                computeDepthWh(direction, signal.share()) / 2,
+                computeDepthWh(direction.getOpposite(), signal.share()) + MIN_SHARED_DEPTH_WH);
+        return transferredWh + SupplyCurves.scale(levelWh, signal.share()) + direction.getSign() * distanceWh;
     }
 
     boolean isBalanced(long netWh) {
-        return netWh >= computeRequestThresholdWh(false) && netWh <= computeRequestThresholdWh(true);
+        return netWh >= computeRequestThresholdWh(Direction.EXPORT)
+                && netWh <= computeRequestThresholdWh(Direction.IMPORT)
+                && !lacksDepth(netWh);
+    }
+
+    /** Returns whether the next Wh at {@code netWh} leaves the level's tranche, although the tree has some of it to spare. */
+    boolean lacksDepth(long netWh) {
+        for (Direction direction : Direction.BOTH) {
+            if (computeOvershootWh(netWh, direction) >= 0
+                    && hasSpareDepth(computeDepthWh(direction, WHOLE_SHARE), direction)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the round's demand leaves enough of {@code treeDepthWh} for every feeder to have some. */
+    private boolean hasSpareDepth(long treeDepthWh, Direction direction) {
+        return treeDepthWh - signal.round().demands().getWh(epochSlot, direction)
+                > signal.round().roundingWh();
+    }
+
+    /** Returns 1 if the feeder's share of the level's tranche is under one Wh, so that it needs more to quote that price. */
+    long computeMinDemandWh(Direction direction) {
+        return computeDepthWh(direction, signal.share()) == 0
+                        && computeDepthWh(direction, WHOLE_SHARE)
+                                > signal.round().roundingWh()
+                ? 1
+                : 0;
     }
 
     /** Returns whether the load at {@code netWh} lies beyond the level's tranche by more than rounding explains. */
     boolean isBeyondTranche(long netWh) {
-        return Math.abs(computeOvershootWh(netWh)) > ROUNDING_WH;
+        return computeOvershootWh(netWh, Direction.IMPORT) > ROUNDING_WH
+                || computeOvershootWh(netWh, Direction.EXPORT) > ROUNDING_WH;
     }
 
-    /** Returns by how much the load at {@code netWh} lies above the level's tranche, or below it if negative. */
-    long computeOvershootWh(long netWh) {
-        int tranche = findLevelTranche();
-        long loadWh = netWh - transferredWh;
-        return loadWh - IntegerMath.clamp(loadWh, getLoadEdgeWh(tranche, false), getLoadEdgeWh(tranche, true));
+    /** Returns by how much {@code netWh} has left the level's tranche in {@code direction}. It is negative inside it. */
+    private long computeOvershootWh(long netWh, Direction direction) {
+        SliceEdges edges = new SliceEdges(curves, epochSlot, direction, this::getPositionWh);
+        return direction.getSign() * (netWh - edges.getEndWh(findLevelTranche()));
+    }
+
+    /** Returns the transfer that brings the load at {@code netWh} to the feeder's share of the level. */
+    long computeBalancingTransferWh(long netWh) {
+        return netWh - transferredWh - SupplyCurves.scale(levelWh, signal.share());
     }
 
     /**
-     * Returns the transfer after which {@code demandWh} more import reaches the feeder's share of the level. It ends inside
-     * the level's tranche, so no part of it has a negative gain.
+     * Returns how much further than the balancing transfer {@code edge} must move. The depth between the level and the edge goes
+     * to the demands first, and the rest by share. The edge never passes the net import, so no part of the move has a negative gain.
      */
-    long computeBalancingTransferWh(long netWh, long demandWh) {
-        int tranche = findLevelTranche();
-        long targetWh = IntegerMath.clamp(
-                SupplyCurves.scale(levelWh, share) - demandWh,
-                getLoadEdgeWh(tranche, false),
-                getLoadEdgeWh(tranche, true));
-        return netWh - transferredWh - targetWh;
+    long computeOffsetChangeWh(int edge, DepthDemands ownDemands) {
+        long offsetWh = signal.offsetsWh().get(epochSlot, edge);
+        if (edge >= countEdges()) {
+            return -offsetWh;
+        }
+        Direction direction = findDirection(edge);
+        long treeDemandWh = signal.round().demands().getWh(epochSlot, direction);
+        if (treeDemandWh == 0) {
+            return -offsetWh;
+        }
+        long treeDepthWh = Math.abs(scaleEdge(edge, WHOLE_SHARE) - levelWh);
+        long sharedDepthWh = Math.abs(scaleEdge(edge, signal.share()) - SupplyCurves.scale(levelWh, signal.share()));
+        long demandWh = Math.min(treeDemandWh, ownDemands.getWh(epochSlot, direction));
+        // Feeders can have used half of their depth without a report, so each offers that much more than its part of
+        // the demand.
+        long keptWh = Math.max(
+                demandWh == 0 && hasSpareDepth(treeDepthWh, direction) ? 1 : 0,
+                sharedDepthWh / 2 - IntegerMath.scale(treeDemandWh, signal.share(), WHOLE_SHARE) - ROUNDING_WH);
+        return direction.getSign() * (demandWh + keptWh - sharedDepthWh) - offsetWh;
     }
 }

@@ -16,11 +16,15 @@
  *   <li>Each parent commits equal amounts in both directions, among the children that have prepared.
  * </ol>
  *
+ * <p>A trade that needs more than its slice has reports a <i>demand</i>, and the root announces their sum with the level. The round then
+ * moves each tranche edge by itself, and gives the depth before it to the demands first. The <i>offsets</i> by which the slices' edges differ
+ * from their shares sum to zero for each edge, so the bound holds, and one round can bring one feeder all the depth of several tranches.
+ *
  * <p>A new curve or share can put the loads into different tranches without any trade. The slot is then <i>suspended</i>: fills
  * and releases wait while one round measures the exact level, and resume when the next round opens with it.
  *
  * <p>That round is a <i>repairing</i> one: it serves no demand for depth, so that all transfers can be committed. One also follows
- * relief, which moves two loads apart at one price, and any round that may have left a load beyond the tranche.
+ * relief, which moves two loads apart at one price, and any repairing round that may have left a load beyond the tranche.
  *
  * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread.
  */

@@ -171,8 +171,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a round moves at most the feeder's share of a tranche, and the order cannot fill in smaller parts")
     void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildTree(1);
         grid.publishSupply(
@@ -191,7 +189,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure("a release waits for as many rounds as its energy has shares of the tranche")
     void cancelInANarrowTrancheIsReleasedWithinThreeSeconds() {
         grid = new GridBuilder()
                 .addNode("gsp", null, 8_000_000)

@@ -1,0 +1,107 @@
+package org.gridmarket.core.supply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trades that need many times their feeder's share of a tranche. The base load lies in the middle of the second tranche. */
+class SmallFeederTest {
+    private static final int LOW_PRICE = 1000;
+    private static final int MIDDLE_PRICE = 20_000;
+    private static final int HIGH_PRICE = 100_000;
+    private static final int BASE_WATTS = 200_000;
+    private static final int TIMEOUT_TICK_COUNT = 3000 / MarketShard.TICK_MILLIS;
+
+    /** Each of the three feeders rounds its part of an edge. */
+    private static final long ROUNDING_WH = 6;
+
+    private TestGrid grid;
+
+    /** Shares follow the ratings, and not the limits that are set later. */
+    private void buildTree(int shardCount, int ratingWatts, int depthWh) {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 8_000_000)
+                .addNode("substation", "gsp", 8_000_000)
+                .addNode("left", "substation", ratingWatts)
+                .addNode("right", "substation", ratingWatts)
+                .addNode("large", "gsp", 7_490_000)
+                .addDevices("left", "a")
+                .addDevices("right", "c")
+                .addSetup(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), BASE_WATTS))))
+                .assignShards(shardCount)
+                .build();
+        grid.setLimits("left", 10_000, 10_000);
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, BASE_WATTS - 2L * depthWh),
+                new Tranche(MIDDLE_PRICE, 4L * depthWh),
+                new Tranche(HIGH_PRICE, 8_000_000));
+        grid.runTicks(40);
+    }
+
+    private long sumAmounts(String deviceId) {
+        return grid.listEvents(deviceId).stream()
+                .mapToLong(RecordedEvent::sumAmounts)
+                .sum();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void fillAndReleaseAcrossAnEdgeGetTheMeritOrderWithinTheTimeout(int shardCount) {
+        buildTree(shardCount, 10_000, 2000);
+
+        grid.place("a", buy(3300));
+        grid.runTicks(TIMEOUT_TICK_COUNT);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3300);
+        assertThat(sumAmounts("a"))
+                .isCloseTo(2000L * MIDDLE_PRICE + 1300L * HIGH_PRICE, within(ROUNDING_WH * HIGH_PRICE));
+
+        grid.runPriceRounds();
+        grid.cancel("a");
+        grid.runTicks(TIMEOUT_TICK_COUNT);
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        assertThat(sumAmounts("a")).isBetween(0L, ROUNDING_WH * HIGH_PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, BUY", "1, SELL", "5, BUY", "5, SELL"})
+    void feederWithAlmostNoShareQuotesAndFillsAtThePriceOfTheSupplyPoint(int shardCount, Side side) {
+        buildTree(shardCount, 1, 50_000);
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(MIDDLE_PRICE);
+
+        grid.place("a", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts("a")).isEqualTo(side.getDirection().getSign() * 3000L * MIDDLE_PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, BUY", "1, SELL", "5, BUY", "5, SELL"})
+    void twoLimitOrdersDivideTheRestOfATrancheInAFewFills(int shardCount, Side side) {
+        buildTree(shardCount, 10_000, 4000);
+
+        grid.place("a", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
+        grid.place("c", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
+        grid.runTicks(200);
+
+        assertThat(Math.abs(grid.sumEnergyWh("a") + grid.sumEnergyWh("c"))).isCloseTo(4000, within(ROUNDING_WH));
+        assertThat(grid.getEvents()).hasSizeLessThanOrEqualTo(8);
+    }
+}
