@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
+import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
@@ -53,12 +54,14 @@ final class ReplicaRun<C> {
         /**
          * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
          * that have restarted wait for this replica, so a tail that a stop of all members explains is given up.
+         * Such a stop leaves both peers current. An outdated one may have acknowledged the tail before it was rolled back.
          */
         boolean isRepairable(ReportSet reports) {
             LogPosition peerPosition = reports.computeTarget().position();
             return peerPosition.isAtLeast(lastPosition)
                     || (isFoundAtLoad
-                            && !reports.hasEmptyPeer()
+                            && !reports.hasOutdatedPeer(
+                                    lastPosition.term(), peerPosition.index() - RaftSettings.MAX_CAUGHT_UP_LAG)
                             && lastPosition.index() - peerPosition.index() <= MAX_UNCOMMITTED_ENTRIES);
         }
     }

@@ -123,11 +123,41 @@ class RecoveryTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure("a few entries that a rolled-back peer has lost look like entries that were never acknowledged")
     void unloadableLogKeepsAShortTailIfAPeerWasRolledBack() throws IOException {
         leaveOnlyCopyOnA();
 
         assertUnloadableReplicaWaits(".log");
+    }
+
+    @Test
+    void unloadableLogKeepsAShortTailIfAPeerWasRolledBackWithinItsTerm() throws IOException {
+        rollBackPeerWithinTerm(70);
+
+        assertUnloadableReplicaWaits(".log");
+    }
+
+    @Test
+    @ExpectedFailure("a disk that was rolled back by a few entries equals one that never received them")
+    void unloadableLogKeepsAShortTailIfAPeerHasLostOnlyThatTail() throws IOException {
+        rollBackPeerWithinTerm(0);
+
+        assertUnloadableReplicaWaits(".log");
+    }
+
+    /** Like {@link #leaveOnlyCopyOnA}, with a copy of b's disk that has the last term and lacks {@code sharedValueCount} of c's values. */
+    private void rollBackPeerWithinTerm(int sharedValueCount) throws IOException {
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("b", "c");
+        cluster.backUpDisk("b");
+        cluster.commitValues(sharedValueCount);
+        cluster.assertNoValueLost("b", "c");
+
+        cluster.isolateNode("c");
+        cluster.commitValues(3);
+        cluster.stopNodes("b");
+        cluster.rollBackDisk("b");
     }
 
     @Test

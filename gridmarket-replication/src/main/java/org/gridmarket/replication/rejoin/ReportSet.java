@@ -80,11 +80,13 @@ public final class ReportSet {
                         .orElse(LogPosition.EMPTY));
     }
 
-    /** Returns whether another member has reported an empty disk. */
-    public boolean hasEmptyPeer() {
+    /** Returns whether another member's disk is empty, ends before {@code minIndex} or has not seen {@code minTerm}. */
+    public boolean hasOutdatedPeer(long minTerm, long minIndex) {
         return listMembers().stream()
-                .filter(member -> !member.equals(nodeId) && reports.containsKey(member))
-                .anyMatch(member -> Objects.requireNonNull(reports.get(member)).getLastLogIndex() == 0);
+                .filter(member -> !member.equals(nodeId))
+                .map(reports::get)
+                .filter(Objects::nonNull)
+                .anyMatch(report -> report.getTerm() < minTerm || report.getLastLogIndex() < Math.max(1, minIndex));
     }
 
     /** Returns the leader or a follower of the highest term, with its report, or null if none has rejoined. */
