@@ -1,8 +1,8 @@
-# Damage in a leader's archived log fails every backup (open)
+# Damage in a leader's archived log failed every backup
 
 - **Found by** a tester of operator procedures, who flipped one bit in an archived log file of a shard's leader.
-- **Shows:** each `cluster backup` fails with "checksum mismatch after the download" and names no node. Status stays healthy. No data is lost, and the same damage on a follower fails no backup.
-- **Likely cause:** only the receiver verifies an exported file. The backup always reads the leader, and does not report the mismatch to it.
-- **Until it is fixed:** restart the shard's leader, after which backups succeed.
-- **Possible fix:** the leader verifies a file while it exports it, and reports corruption, so that it recovers from its peers.
-- **Test:** none yet.
+- **Showed:** each `cluster backup` failed with "checksum mismatch after the download" and named no node, until that node restarted. No data was lost.
+- **Cause:** only the receiver verified an exported file, so the leader never learned of the damage. A transfer to a peer already verified it at the source.
+- **Fix:** both read through `StoredSnapshot.readChunk`, which verifies a file before its first chunk. The leader recovers from its peers, and the same backup starts again on the next leader.
+- **Test:** `ClusterBackupTest.leaderWithADamagedArchiveRecoversAndTheBackupSucceeds`, which failed without the fix.
+- **Cost:** a backup and a restore read each source file twice.

@@ -158,7 +158,7 @@ final class RaftNode<C> {
     }
 
     SnapshotExport exportSnapshot() {
-        return new SnapshotExport(context.storage().snapshots());
+        return new SnapshotExport(context.storage().snapshots(), context.termination()::complete);
     }
 
     CompletableFuture<Void> takeSnapshot() {

@@ -99,11 +99,22 @@ public final class ReplicaDirectories {
         }
     }
 
+    /** Returns the directory with the state machine's files of the latest snapshot, after verifying them. */
+    public static Path findStateDirectory(Path directory) throws IOException {
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            StoredSnapshot latest = storage.snapshots().getLatest();
+            if (latest == null) {
+                throw new IOException(directory + " holds no snapshot");
+            }
+            return latest.getStateDirectory(latest.getPosition().index());
+        }
+    }
+
     /** Creates the replica of a new group from an imported snapshot. Call it once for each of {@code members}. */
     public static void restoreReplica(Path backupDirectory, Path directory, String nodeId, Set<String> members)
             throws IOException {
         try (ReplicaStorage backup = ReplicaStorage.openReadOnly(backupDirectory);
-                SnapshotExport export = new SnapshotExport(backup.snapshots())) {
+                SnapshotExport export = new SnapshotExport(backup.snapshots(), damage -> {})) {
             importSnapshot(directory, nodeId, export);
         }
         appendMembership(directory, nodeId, members, RecoveryEpochs::getFirstTermOfNextEpoch);

@@ -3,6 +3,8 @@ package org.gridmarket.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.util.function.Consumer;
+import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.storage.SnapshotStore;
 import org.gridmarket.replication.storage.StoredSnapshot;
 
@@ -13,14 +15,18 @@ public final class SnapshotExport implements SnapshotSupplier, AutoCloseable {
 
     private final SnapshotStore store;
     private final StoredSnapshot snapshot;
+    private final Consumer<IOException> damageListener;
+    private volatile boolean closed;
 
-    SnapshotExport(SnapshotStore store) {
+    /** {@code damageListener} receives each failure to read or verify one of the replica's own files. */
+    SnapshotExport(SnapshotStore store, Consumer<IOException> damageListener) {
         StoredSnapshot latest = store.pinLatest();
         if (latest == null) {
             throw new ReplicationException(ReplicationException.Reason.UNAVAILABLE, "the replica has no snapshot");
         }
         this.store = store;
         this.snapshot = latest;
+        this.damageListener = damageListener;
     }
 
     @Override
@@ -30,12 +36,21 @@ public final class SnapshotExport implements SnapshotSupplier, AutoCloseable {
 
     @Override
     public ByteString readChunk(int fileIndex, long offsetBytes) throws IOException {
-        return UnsafeByteOperations.unsafeWrap(
-                snapshot.readChunk(snapshot.manifest().getFiles(fileIndex), offsetBytes, CHUNK_BYTES));
+        SnapshotFile file = snapshot.manifest().getFiles(fileIndex);
+        try {
+            return UnsafeByteOperations.unsafeWrap(snapshot.readChunk(file, offsetBytes, CHUNK_BYTES));
+        } catch (IOException exception) {
+            // The files of a closed export may have been deleted, which is no fault.
+            if (!closed && !snapshot.isExternal(file)) {
+                damageListener.accept(exception);
+            }
+            throw exception;
+        }
     }
 
     @Override
     public void close() {
+        closed = true;
         store.unpinSnapshot(snapshot);
     }
 }

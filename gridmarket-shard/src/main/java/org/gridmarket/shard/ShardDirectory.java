@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.replication.ReplicaDirectories;
 
 /** The files of one replica of a shard. */
 public record ShardDirectory(Path path) {
@@ -28,6 +30,13 @@ public record ShardDirectory(Path path) {
                     .sorted()
                     .toList();
         }
+    }
+
+    /** Returns the markets in the latest snapshot of a stopped replica or a backup, without loading them. */
+    public List<String> readSnapshotMarketIds() throws IOException {
+        return SnapshotFile.read(
+                ReplicaDirectories.findStateDirectory(getLogDirectory()),
+                (header, chunks) -> MarketShard.readMarketIds(chunks));
     }
 
     public Path getLogDirectory() {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Update;
@@ -245,6 +246,14 @@ public final class MarketShard {
                     + " markets, expected " + expectedCount);
         }
         return shard;
+    }
+
+    /** Returns the ids of the markets in the chunks of a snapshot. */
+    public static List<String> readMarketIds(Iterable<ByteBuffer> chunks) {
+        return StreamSupport.stream(chunks.spliterator(), false)
+                .skip(1)
+                .map(chunk -> Codec.createReader(chunk).transfer(""))
+                .toList();
     }
 
     public ShardQueries getQueries() {

@@ -59,9 +59,6 @@ public final class SnapshotTransfer extends SnapshotCopier {
         }
         SnapshotFile file = snapshot.manifest().getFiles(request.getFileIndex());
         try {
-            if (request.getOffsetBytes() == 0) {
-                snapshot.verifyFile(file);
-            }
             return UnsafeByteOperations.unsafeWrap(snapshot.readChunk(file, request.getOffsetBytes(), CHUNK_BYTES));
         } catch (IOException e) {
             // A snapshot that was unpinned during the read may have been deleted, which is no fault.

@@ -166,8 +166,12 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         }
     }
 
-    /** Reads {@code maxBytes} from {@code offsetBytes}, or fewer at the end of the file. */
+    /** Reads {@code maxBytes} from {@code offsetBytes}, or fewer at the end of the file. Offset 0 first verifies the file. */
     public ByteBuffer readChunk(SnapshotFile file, long offsetBytes, int maxBytes) throws IOException {
+        if (offsetBytes == 0) {
+            verifyFile(file);
+        }
+
         ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(maxBytes, file.getLengthBytes() - offsetBytes));
         try (FileChannel channel = FileChannel.open(getPath(file))) {
             return LogFiles.readFully(getPath(file), channel, offsetBytes, chunk);

@@ -170,6 +170,11 @@ public record ClusterBackup(Path directory) {
         return directory.resolve(ShardDirectory.PARENT_NAME);
     }
 
+    /** Throws {@link InvalidInputException} if a shard's directory holds the snapshot of another shard. */
+    void checkSnapshots() throws IOException {
+        BackupSnapshots.checkDirectories(getShardsDirectory(), new ControlView(readState()));
+    }
+
     /** Returns the stored state with the identity, the nodes and the operator token of {@code newCluster}. */
     ControlState mergeState(ControlState newCluster) {
         ControlState stored = readState();

@@ -49,6 +49,7 @@ public record ClusterDirectory(Path path) {
         ControlState state = specification.createInitialState(operatorSecret);
         if (backup != null) {
             state = backup.mergeState(state);
+            backup.checkSnapshots();
         }
         createDirectory();
         DurableFiles.deleteRecursively(stagingDirectory);

@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import io.grpc.CallOptions;
@@ -11,6 +12,9 @@ import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import java.io.File;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.AddFeederRequest;
@@ -106,6 +111,60 @@ class ClusterBackupTest {
                 }
             });
         }
+    }
+
+    @Test
+    void leaderWithADamagedArchiveRecoversAndTheBackupSucceeds(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            new ClusterBackup(directory.resolve("first")).writeBackup(maintenance);
+            String leaderId = cluster.awaitHealthy().getShards(1).getLeaderNodeId();
+            Path logDirectory = directory.resolve("cluster/nodes/" + leaderId + "/data/shards/1/log");
+            File[] archiveFiles = logDirectory
+                    .resolve("current/snapshots/shared")
+                    .toFile()
+                    .listFiles((parent, name) -> name.endsWith(".zst"));
+            try (RandomAccessFile file = new RandomAccessFile(archiveFiles[0], "rw")) {
+                int firstByte = file.read();
+                file.seek(0);
+                file.write(firstByte ^ 1);
+            }
+
+            new ClusterBackup(directory.resolve("second")).writeBackup(maintenance);
+
+            awaitCondition().until(() -> Files.exists(logDirectory.resolve("quarantine")));
+            cluster.awaitHealthy();
+        }
+        assertThat(Audit.checkCluster(directory.resolve("second")).violations().listExamples())
+                .isEmpty();
+    }
+
+    @Test
+    void restoreRefusesSwappedShardDirectories(@TempDir Path directory) throws Exception {
+        ClusterBackup backup = new ClusterBackup(directory.resolve("backup"));
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            backup.writeBackup(new ClusterMaintenance(client));
+        }
+        Path shards = backup.getShardsDirectory();
+        Files.move(shards.resolve("1"), shards.resolve("temporary"));
+        Files.move(shards.resolve("2"), shards.resolve("1"));
+        Files.move(shards.resolve("temporary"), shards.resolve("2"));
+        Path restored = directory.resolve("restored");
+        ClusterSpecification specification = new ClusterSpecification(
+                Collections.nCopies(3, LoopbackPorts.HOST),
+                LoopbackPorts.findFreeRange(9),
+                0,
+                TestClusters.CLOCK,
+                false);
+
+        assertThatThrownBy(() -> new ClusterDirectory(restored).createCluster(specification, backup))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContainingAll(shards.resolve("1").toString(), "which belongs to shard 2");
+        assertThat(restored).doesNotExist();
     }
 
     /** Adds a feeder to each parent before each of the first three exports. */
