@@ -1,13 +1,16 @@
 # Mass events stalled a shard
 
 - **Found by:** Stress runs of the engine.
-- **Cause:** A derating curtailed all feeders in one tick. Without headroom, `Crosser` read the whole book once for each slot, in every tick with a command.
-- **Fix:** Each has a `WorkBudget` for the shard. Curtailment proceeds by feeders, and a crossing sweep resumes at its next slot.
-- **Test:** `MassEventTest`, whose derating and crossing cases fail without the fix.
+- **Cause:** A derating curtailed all feeders in one tick, and a slot's end expired all its orders in one input. Without headroom, `Crosser` read the
+  whole book once for each slot, in every tick with a command.
+- **Fix:** Each has a `WorkBudget` for the shard. Curtailment and expiry proceed by orders, and a crossing sweep resumes at its next slot.
+- **Test:** `MassEventTest`, whose derating, expiry and crossing cases fail without the fix. A build that curtailed one order per step and delayed
+  three expiries in four passed 1,000 seeds of the fault simulation, with and without minimum powers.
 - **Cost:** A shard curtails about 500,000 fills a second, so the derating below stays pending for about 5 s. Crossing reads 300,000 orders a second, so
-  with no headroom on a whole large shard, opposite orders wait for tens of seconds. Rules and format version 3.
+  with no headroom on a whole large shard, opposite orders wait for tens of seconds. A shard expires 40,000 unfilled orders a second, and one more for
+  each command, so 333,000 take 8 s. Meanwhile such an order cannot fill, but holds its id and can be amended or cancelled. Rules and format version 3.
 
-Thread CPU of the longest tick, for the engine alone on a saturated machine, once each:
+Thread CPU of the longest tick, for the engine alone on a saturated machine, once each, before expiries had a budget:
 
 | Case | Before | After |
 |---|---|---|
@@ -22,10 +25,7 @@ The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped
 
 ## Open
 
-`MassEventTest` marks the first two as expected failures.
-
-- The expiries at a slot's end run in one input, whose length grows with the shard.
-- The curtailment of one feeder, and the crossing of one slot, cannot be interrupted.
+- The crossing of one slot, and the curtailment of one feeder's fills against its opposite fills, cannot be interrupted. Closing a slot still reads every order.
 - A whole cell's restart took 162 s with all three nodes on one contended core (`tools/measure_recovery.py cell work --devices 100000 --rate 6000
   --warm-up-seconds 5 --duration-seconds 170`). A shard decides nothing until a replica has replayed its log. `SnapshotTriggerTest` has an expected
   failure for one gap, that no time bounds a leader's log; its share of the 162 s was not measured.

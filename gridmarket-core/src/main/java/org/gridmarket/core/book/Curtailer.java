@@ -72,6 +72,10 @@ final class Curtailer {
             crossRemainders();
         }
         curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
+        if (due) {
+            // What remains waits for the budget, and needs no headroom from elsewhere yet.
+            return true;
+        }
         long[] remainderWatts = sumRemainderWatts(listRemainders());
         blocked = false;
         for (int row = 0; row < horizon.getRowCount(); row++) {
@@ -88,11 +92,16 @@ final class Curtailer {
         return true;
     }
 
+    /** Sets {@link #due} if the budget ends first. */
     private void curtailExcess(long[] remainderWatts) {
         RankedOrders holders = book.workspace.rankedOrders;
         holders.select(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
+            if (book.workspace.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
+                due = true;
+                return;
+            }
             curtailOrder(
                     order,
                     fill -> trader.reduce(

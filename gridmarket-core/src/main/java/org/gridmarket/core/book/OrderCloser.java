@@ -78,7 +78,10 @@ final class OrderCloser {
         }
     }
 
-    /** Ends the orders whose deadline is at or before {@code second}, and frees the memory of those that ended earlier. */
+    /**
+     * Ends the orders whose deadline is at or before {@code second}, and frees the memory of those that ended earlier. Beyond
+     * the shard's budget, an unfilled order stays live until a later tick, with an empty window.
+     */
     void expireOrders(long second) {
         if (orders.isMostlyFree()) {
             book.excludeFromCache(OrderTable.NONE);
@@ -92,7 +95,8 @@ final class OrderCloser {
             if (!orders.isLive(order)) {
                 continue;
             }
-            if (orders.getDeadline(order) > second) {
+            if (orders.getDeadline(order) > second
+                    || (book.workspace.expiryBudget.isExhausted() && orders.getUnfilledWh(order) > 0)) {
                 scheduleExpiry(orders.getDeadline(order));
             } else if (!orders.isReleasePending(order)) {
                 expire(order);
@@ -106,6 +110,7 @@ final class OrderCloser {
         trader.commit(order);
         if (orders.getUnfilledWh(order) > 0) {
             trader.emit(order, EventType.EXPIRED, null);
+            book.workspace.expiryBudget.consume(1);
         }
         remove(order);
     }
@@ -117,6 +122,7 @@ final class OrderCloser {
         } else {
             accrueDenialAhead(order);
             scheduleExpiry(orders.getDeadline(order));
+            book.workspace.expiryBudget.consume(-1);
         }
     }
 

@@ -19,6 +19,9 @@ public final class Workspace {
     /** A unit is a curtailed order or one of its fills. */
     private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 500;
 
+    /** A unit is an order that expires unfilled. Each command adds one, so that steady traffic leaves no backlog. */
+    private static final int EXPIRY_UNITS_PER_MILLISECOND = 40;
+
     final BookOutput output;
     final EventBuffer event;
 
@@ -44,6 +47,7 @@ public final class Workspace {
     final ScanBudget reliefBudget = new ScanBudget(RELIEF_UNITS_PER_MARKET_AND_SECOND);
     final WorkBudget crossingBudget = new WorkBudget(CROSSING_UNITS_PER_MILLISECOND);
     final WorkBudget curtailmentBudget = new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND);
+    final WorkBudget expiryBudget = new WorkBudget(EXPIRY_UNITS_PER_MILLISECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
@@ -60,6 +64,8 @@ public final class Workspace {
         reliefBudget.renew(marketCount, elapsedMillis);
         crossingBudget.renew(elapsedMillis);
         curtailmentBudget.renew(elapsedMillis);
+        // A jump of market time is when most orders expire at once, so it earns no more than a tick.
+        expiryBudget.renew(Math.min(elapsedMillis, ShardClock.TICK_MILLIS));
     }
 
     public void transfer(Codec codec) {
@@ -70,5 +76,6 @@ public final class Workspace {
         }
         crossingBudget.transfer(codec);
         curtailmentBudget.transfer(codec);
+        expiryBudget.transfer(codec);
     }
 }

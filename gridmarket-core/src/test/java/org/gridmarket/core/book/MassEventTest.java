@@ -5,12 +5,12 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
 
@@ -33,18 +33,24 @@ class MassEventTest {
     }
 
     @Test
-    @ExpectedFailure("The curtailment of one feeder cannot be interrupted")
     void deratingOfOneLargeFeederRunsInSteps() {
         assertDeratingRunsInSteps(createGrid(1, ORDER));
     }
 
     @Test
-    @ExpectedFailure("All orders that end with a slot expire in the input that closes it")
     void expiriesRunInSteps() {
         TestGrid grid = createGrid(100, ORDER.withSlots(0, 0).withLimitPrice(TestGrid.ENERGY_PRICE / 2));
         grid.advanceClocks(toSlotMillis(1) - grid.getMarketMillis(), 0);
 
         assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+        grid.getShards().get(0).restart();
+        for (int tick = 0; tick < 8; tick++) {
+            assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+        }
+        assertThat(grid.getEvents().stream()
+                        .filter(event -> event.type() == EventType.EXPIRED)
+                        .count())
+                .isEqualTo(ORDER_COUNT);
     }
 
     @Test

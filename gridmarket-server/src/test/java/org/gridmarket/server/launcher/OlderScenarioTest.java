@@ -90,7 +90,15 @@ class OlderScenarioTest {
                         .containsExactly(9000, 6000, 9000));
     }
 
+    /** Waits for the last change, because a pending forecast shows the higher of the old and the new load. */
     private List<MarketDetail.Slot> listSlots(String marketId) {
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> !client.getQueries()
+                        .getMarket(marketId)
+                        .join()
+                        .overview()
+                        .changeStatus()
+                        .isPending());
         return client.getQueries().getMarket(marketId).join().slots().subList(0, 3);
     }
 
