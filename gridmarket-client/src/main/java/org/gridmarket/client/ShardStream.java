@@ -310,7 +310,7 @@ final class ShardStream {
             } else if (results.get(index) instanceof CommandResult.Gap
                     && held.blocksCommand(batch.commands.get(index))) {
                 held.add(batch.commands.get(index));
-            } else if (isCausedByMove(batch.commands.get(index), results.get(index), result.getMinRoutingVersion())) {
+            } else if (isCausedByMove(results.get(index), result.getMinRoutingVersion())) {
                 connections.raiseMinRoutingVersion(result.getMinRoutingVersion());
                 held.holdFeeder(batch.commands.get(index));
             } else {
@@ -321,7 +321,7 @@ final class ShardStream {
         return answered;
     }
 
-    private boolean isCausedByMove(PendingCommand command, CommandResult result, long minRoutingVersion) {
+    private boolean isCausedByMove(CommandResult result, long minRoutingVersion) {
         if (result instanceof CommandResult.UnknownDevice) {
             return group.getTableVersion() < minRoutingVersion;
         }
