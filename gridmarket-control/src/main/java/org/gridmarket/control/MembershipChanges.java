@@ -12,6 +12,7 @@ import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.DiskState;
@@ -119,9 +120,11 @@ public final class MembershipChanges {
         return member;
     }
 
-    /** A node with a nearly full disk could not join, and is never replaced while it responds. */
+    /** A node with a nearly full disk or another rules version could not join, and is never replaced while it responds. */
     static boolean canTakeReplicas(NodeStatus node) {
-        return node.getServing() && node.getDiskState() == DiskState.DISK_OK;
+        return node.getServing()
+                && node.getDiskState() == DiskState.DISK_OK
+                && node.getRulesVersion() == MarketShard.RULES_VERSION;
     }
 
     /** Gives all of a node's replicas to one spare, so that the cell stays three nodes. */
@@ -146,8 +149,9 @@ public final class MembershipChanges {
                         id -> cellHosts.contains(requireMember(view, id).getHost())))
                 .filter(canTakeReplicas)
                 .findFirst()
-                .orElseThrow(() -> new InvalidInputException("no spare node is up with free disk space to replace '"
-                        + nodeId + "'; add and start one first"));
+                .orElseThrow(() -> new InvalidInputException(
+                        "no spare node is up with this release and free disk space to replace '" + nodeId
+                                + "'; add and start one first"));
         ControlChange.Builder change = ControlChanges.startChange(view);
         shards.forEach(shard -> change.addShards(replaceReplica(shard, nodeId, spareId)));
         return change.build();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.Member;
@@ -14,6 +15,10 @@ import org.gridmarket.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
 class ReplacementTest {
+    private static final NodeStatus SERVING = NodeStatus.newBuilder()
+            .setServing(true)
+            .setRulesVersion(MarketShard.RULES_VERSION)
+            .build();
     private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
     private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final ControlView VIEW = new ControlView(ControlState.newBuilder()
@@ -53,9 +58,17 @@ class ReplacementTest {
 
     @Test
     void spareWithAFullDiskIsPassedOver() {
-        NodeStatus serving = NodeStatus.newBuilder().setServing(true).build();
-        Map<String, NodeStatus> spares =
-                Map.of("d", serving.toBuilder().setDiskState(DiskState.DISK_LOW).build(), "e", serving);
+        assertSpareIsSkipped(
+                SERVING.toBuilder().setDiskState(DiskState.DISK_LOW).build());
+    }
+
+    @Test
+    void spareWithAnEarlierReleaseIsSkipped() {
+        assertSpareIsSkipped(SERVING.toBuilder().clearRulesVersion().build());
+    }
+
+    private static void assertSpareIsSkipped(NodeStatus spare) {
+        Map<String, NodeStatus> spares = Map.of("d", spare, "e", SERVING);
 
         ControlView replaced = VIEW.applyChange(
                 MembershipChanges.replaceNode(VIEW, "c", id -> MembershipChanges.canTakeReplicas(spares.get(id))));

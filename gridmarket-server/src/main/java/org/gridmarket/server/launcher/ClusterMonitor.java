@@ -51,14 +51,20 @@ public final class ClusterMonitor {
                 ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance());
     }
 
-    /** Returns one line for each node that does not serve and for each thing that a shard waits for. */
+    /** Returns one line for each node that does not serve or has missed an upgrade, and for each thing that a shard waits for. */
     public static List<String> listProblems(ClusterStatus status) {
         List<String> problems = new ArrayList<>();
+        int rulesVersion = status.getNodesList().stream()
+                .mapToInt(NodeStatus::getRulesVersion)
+                .max()
+                .orElse(0);
         for (NodeStatus node : status.getNodesList()) {
             if (!node.getServing()) {
                 problems.add(node.getMember().getId() + (node.getReachable() ? " is starting" : " is unreachable"));
             } else if (node.getPaused()) {
                 problems.add(node.getMember().getId() + " is paused");
+            } else if (node.getRulesVersion() < rulesVersion) {
+                problems.add(node.getMember().getId() + " runs an earlier release");
             }
         }
         for (ShardStatus shard : status.getShardsList()) {
