@@ -35,10 +35,11 @@ class IdleHeadroomTest {
         grid.amend("fixed", buy(energyWh).withLimitPrice(limitPrice));
         grid.runPriceRounds();
 
-        grid.place("c", buy(5000).withLevel(ServiceLevel.BRONZE));
+        // A fill over the whole slot would give the relief that lets "fixed" release.
+        grid.place("c", buy(5000).withLevel(ServiceLevel.BRONZE).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
         grid.runPriceRounds();
 
-        assertThat(grid.getFlowWatts("substation", 1)).isEqualTo(8000);
+        assertThat(grid.getNode("substation").getFlowWatts(toSlotMillis(1))).isEqualTo(8000);
     }
 
     @Test
