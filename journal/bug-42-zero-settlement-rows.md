@@ -4,5 +4,5 @@
 - **Symptom.** The export had rows that `replay` omits.
 - **Cause.** The postings of several shards can cancel out. Only `SettlementWriter` dropped such sums.
 - **Fix.** The HTTP export drops them too.
-- **Test.** None. The cause is from reading the code, and was not reproduced.
+- **Test.** `HttpApiTest.settlementOmitsARowWhosePostingsCancelOut` trades relief between two shards, and fails without the fix.
 - **Cost.** None.

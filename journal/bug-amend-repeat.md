@@ -1,7 +1,8 @@
-# A repeated `order amend --sequence N` reports bad input (open)
+# A repeated `order amend --sequence N` reported bad input
 
 - **Found by** an independent test of the clients.
-- **Symptom.** After the order was amended again or cancelled, the same command line exits with 2 instead of printing the first decision.
-- **Cause.** `OrderCommand.Amend.createFields` rebuilds the payload from the live order, also for a consumed sequence.
-- **Why it is open.** An event over HTTP does not hold the terms of its command, so the CLI cannot tell a repeat from another amendment with that sequence.
-- **Test.** `OperatorCommandsTest.repeatedAmendmentPrintsItsDecisionAfterTheOrderHasEnded` is an expected failure.
+- **Symptom.** After the order was amended again or cancelled, the same command line exited with 2 instead of printing the first decision.
+- **Cause.** `OrderCommand.Amend.createFields` rebuilt the payload from the live order, also for a consumed sequence.
+- **Fix.** The decision of an amendment has its `requestedTerms` over HTTP. A repeat takes its omitted terms from there, and the market still refuses another payload.
+- **Test.** `OperatorCommandsTest.repeatedAmendmentPrintsItsDecisionAfterTheOrderHasEnded`, which failed without the fix.
+- **Cost.** Such a decision has up to eight more fields. A repeat reads some of the device's later events, one request each.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -62,15 +61,19 @@ class OperatorCommandsTest {
     }
 
     @Test
-    @ExpectedFailure("the repeat takes its omitted terms from the live order")
     void repeatedAmendmentPrintsItsDecisionAfterTheOrderHasEnded() {
         runCommand(0, "order place ev-2 repeat --energy-kwh 1 --limit-price-per-mwh 1 --deadline 23:00");
         String decision = runCommand(0, "order amend ev-2 repeat --energy-kwh 2 --json");
-        runCommand(0, "order cancel ev-2 repeat");
         String sequence = decision.replaceFirst("(?s).*\"commandSequence\":(\\d+).*", "$1");
 
-        assertThat(runCommand(0, "order amend ev-2 repeat --energy-kwh 2 --json --sequence " + sequence))
-                .isEqualTo(decision);
+        for (String laterCommand : List.of("order amend ev-2 repeat --max-power-kw 3", "order cancel ev-2 repeat")) {
+            runCommand(0, laterCommand);
+
+            assertThat(runCommand(0, "order amend ev-2 repeat --energy-kwh 2 --json --sequence " + sequence))
+                    .isEqualTo(decision);
+            assertThat(runCommand(2, "order amend ev-2 repeat --energy-kwh 3 --sequence " + sequence))
+                    .contains("another payload");
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.ServiceLevel;
@@ -36,14 +37,14 @@ public final class OrderCommand {
         private @Nullable Long sequence;
 
         /** Returns the command's fields, apart from its sequence and order id. */
-        abstract Map<String, Object> createFields(ApiClient api, JsonNode device);
+        abstract Map<String, Object> createFields(ApiClient api, JsonNode device, long commandSequence);
 
         @Override
         final boolean execute(ApiClient api) {
             JsonNode device = api.get(ApiClient.formatPath("devices", deviceId));
             long commandSequence = Objects.requireNonNullElse(
                     sequence, device.path("nextSequence").asLong());
-            Map<String, Object> fields = createFields(api, device);
+            Map<String, Object> fields = createFields(api, device, commandSequence);
             fields.putAll(Map.of("sequence", commandSequence, "orderId", orderId));
             try {
                 return printResponse(api.call("POST", ApiClient.formatPath("devices", deviceId, "commands"), fields));
@@ -109,7 +110,7 @@ public final class OrderCommand {
         private Side side;
 
         @Override
-        Map<String, Object> createFields(ApiClient api, JsonNode device) {
+        Map<String, Object> createFields(ApiClient api, JsonNode device, long commandSequence) {
             JsonNode ratingKw = device.path(side == Side.BUY ? "maxImportKw" : "maxExportKw");
             return terms.override(
                     Map.of("action", "place", "side", side, "maxPowerKw", ratingKw, "serviceLevel", "silver"), api);
@@ -132,22 +133,43 @@ public final class OrderCommand {
         private Terms terms;
 
         @Override
-        Map<String, Object> createFields(ApiClient api, JsonNode device) {
-            JsonNode order = device.path("orders")
-                    .valueStream()
-                    .filter(candidate -> candidate.path("orderId").asText().equals(orderId))
-                    .findFirst()
+        Map<String, Object> createFields(ApiClient api, JsonNode device, long commandSequence) {
+            JsonNode order = findAmendedTerms(api, device, commandSequence)
+                    .or(() -> device.path("orders")
+                            .valueStream()
+                            .filter(candidate ->
+                                    candidate.path("orderId").asText().equals(orderId))
+                            .findFirst())
                     .orElseThrow(() -> new InvalidInputException("the device has no live order '" + orderId + "'"));
             Map<String, Object> defaults = new HashMap<>(Map.of("action", "amend"));
             TERM_NAMES.stream().filter(order::has).forEach(name -> defaults.put(name, order.get(name)));
             return terms.override(defaults, api);
+        }
+
+        /** Returns the terms of the amendment that has consumed {@code commandSequence}, from which a repeat takes its omitted terms. */
+        private static Optional<JsonNode> findAmendedTerms(ApiClient api, JsonNode device, long commandSequence) {
+            String path =
+                    ApiClient.formatPath("devices", device.path("deviceId").asText(), "events");
+            // Each later command has an event of its own, so the backward search can skip as many events.
+            long laterCommandCount = device.path("nextSequence").asLong() - 1 - commandSequence;
+            long eventSequence = device.path("lastEventSequence").asLong() - laterCommandCount;
+            while (laterCommandCount >= 0 && eventSequence > 0) {
+                String query = ApiClient.formatQuery(Map.of("after", eventSequence - 1, "limit", 1));
+                JsonNode event = api.get(path + query).path("events").path(0);
+                laterCommandCount = event.path("commandSequence").asLong(commandSequence + 1) - commandSequence;
+                if (laterCommandCount == 0) {
+                    return Optional.ofNullable(event.get("requestedTerms"));
+                }
+                eventSequence -= laterCommandCount;
+            }
+            return Optional.empty();
         }
     }
 
     @Command(name = "cancel", description = "Cancels an order, and releases its future fills.")
     static final class Cancel extends Submission {
         @Override
-        Map<String, Object> createFields(ApiClient api, JsonNode device) {
+        Map<String, Object> createFields(ApiClient api, JsonNode device, long commandSequence) {
             return ApiClient.collectFields("action", "cancel");
         }
     }

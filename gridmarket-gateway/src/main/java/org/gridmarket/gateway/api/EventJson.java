@@ -5,11 +5,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ record EventJson(
         String feederId,
         String orderId,
         @Nullable Long commandSequence,
+        @Nullable TermsJson requestedTerms,
         OrderStatus status,
         @Nullable RefusalReason reason,
         BigDecimal filledKwh,
@@ -33,6 +36,7 @@ record EventJson(
 
     static EventJson of(DeviceEvent event) {
         Command command = event.getCommand();
+        OrderTerms amendedTerms = command != null && command.action() == Action.AMEND ? command.terms() : null;
         return new EventJson(
                 event.getSequence(),
                 event.getType(),
@@ -41,6 +45,7 @@ record EventJson(
                 event.getFeederId(),
                 event.getOrderId(),
                 command == null ? null : command.sequence(),
+                amendedTerms == null ? null : TermsJson.of(amendedTerms),
                 event.getStatus(),
                 event.getRefusalReason(),
                 Units.toKilo(event.getFilledWh()),

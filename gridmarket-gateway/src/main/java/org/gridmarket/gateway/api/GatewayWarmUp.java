@@ -33,6 +33,7 @@ public final class GatewayWarmUp {
                 "",
                 "",
                 0L,
+                null,
                 OrderStatus.QUEUED,
                 null,
                 zero,

@@ -1,45 +1,22 @@
 package org.gridmarket.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.OrderStatus;
-import org.gridmarket.core.order.OrderTerms;
-import org.gridmarket.core.order.ServiceLevel;
-import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.DeviceDetail;
-import org.jspecify.annotations.Nullable;
 
 /** A live order with its firm schedule. */
 record OrderJson(
-        String orderId,
-        OrderStatus status,
-        Side side,
-        BigDecimal energyKwh,
-        BigDecimal filledKwh,
-        @Nullable Instant earliestStart,
-        Instant deadline,
-        BigDecimal maxPowerKw,
-        @Nullable BigDecimal minPowerKw,
-        ServiceLevel serviceLevel,
-        @Nullable BigDecimal limitPricePerMwh,
-        List<Fill> schedule) {
-
+        String orderId, OrderStatus status, @JsonUnwrapped TermsJson terms, BigDecimal filledKwh, List<Fill> schedule) {
     static OrderJson of(DeviceDetail.Order order) {
-        OrderTerms terms = order.terms();
         return new OrderJson(
                 order.orderId(),
                 order.status(),
-                terms.side(),
-                Units.toKilo(terms.energyWh()),
+                TermsJson.of(order.terms()),
                 Units.toKilo(order.filledWh()),
-                terms.earliestStartMillis() == 0 ? null : Instant.ofEpochMilli(terms.earliestStartMillis()),
-                Instant.ofEpochMilli(terms.deadlineMillis()),
-                Units.toKilo(terms.maxPowerWatts()),
-                terms.hasMinPower() ? Units.toKilo(terms.minPowerWatts()) : null,
-                terms.serviceLevel(),
-                terms.hasLimitPrice() ? Units.toPoundsPerMwh(terms.limitPrice()) : null,
                 order.schedule().stream().map(Fill::of).toList());
     }
 

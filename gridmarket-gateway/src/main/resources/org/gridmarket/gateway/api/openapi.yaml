@@ -568,6 +568,19 @@ components:
         feederId: {type: string}
         orderId: {type: string}
         commandSequence: {type: integer, format: int64, description: "Present in a decision."}
+        requestedTerms:
+          type: object
+          description: "In the decision of an amendment, the terms of its command."
+          required: [side, energyKwh, deadline, maxPowerKw, serviceLevel]
+          properties:
+            side: {$ref: "#/components/schemas/Side"}
+            energyKwh: {type: number}
+            earliestStart: {type: string, format: date-time}
+            deadline: {type: string, format: date-time}
+            maxPowerKw: {type: number}
+            minPowerKw: {type: number}
+            serviceLevel: {$ref: "#/components/schemas/ServiceLevel"}
+            limitPricePerMwh: {type: number}
         status: {$ref: "#/components/schemas/OrderStatus"}
         reason: {$ref: "#/components/schemas/RefusalReason"}
         filledKwh: {type: number}

@@ -38,8 +38,17 @@ record ApiCaller(String nodeUrl, String token, ApiDescription description) {
     }
 
     int getStatus(String target) {
+        return sendForStatus(createRequest(target, "*/*"));
+    }
+
+    int postForStatus(String target, String body) {
+        return sendForStatus(
+                createRequest(target, "*/*").POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    }
+
+    private static int sendForStatus(HttpRequest.Builder request) {
         return HTTP_CLIENT
-                .sendAsync(createRequest(target, "*/*").build(), HttpResponse.BodyHandlers.discarding())
+                .sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
                 .join()
                 .statusCode();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.InputStream;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,7 +113,8 @@ class HttpApiTest {
         assertThat(events.findValuesAsText("type"))
                 .containsOnlyOnce("accepted")
                 .containsSubsequence("accepted", "amended", "cancelled");
-        assertThat(sumField(events, "energyKwh")).isZero();
+        assertThat(sumField(JsonNodeFactory.instance.arrayNode().addAll(events.findValues("changes")), "energyKwh"))
+                .isZero();
         assertThat(api.get(device + "/events?after=1&limit=1").get("events")).containsExactly(events.get(1));
         api.call(410, "GET", device + "/events?after=" + Long.MAX_VALUE, "");
     }
@@ -188,6 +191,44 @@ class HttpApiTest {
         assertThat(decision.get("type").asText()).isEqualTo("amended");
         api.post(commands, formatCancel(3));
         assertThat(api.post(commands, formatAmend(2))).isEqualTo(decision);
+    }
+
+    /** Each amendment is retried while its placement is in flight, so some read the device before the order exists. */
+    @Test
+    void amendmentWithoutSideWaitsForItsPlacement() {
+        for (int index = 0; index < 30; index++) {
+            String commands = enrolDevice("racing-" + index, "north-1") + "/commands";
+            CompletableFuture<JsonNode> placement = CompletableFuture.supplyAsync(
+                    () -> api.post(commands, formatPlace(1, "sell").replace("}", ", 'limitPricePerMwh': 90000}")));
+            while (!placement.isDone()) {
+                assertThat(api.postForStatus(commands, formatAmend(2))).isIn(200, 429);
+            }
+
+            assertThat(placement.join().get("type").asText()).isEqualTo("accepted");
+            assertThat(api.post(commands, formatAmend(2)).get("type").asText()).isEqualTo("amended");
+            api.post(commands, formatCancel(3));
+        }
+    }
+
+    /** The supply point's rent account pays the seller on one shard and charges the buyer on another. */
+    @Test
+    void settlementOmitsARowWhosePostingsCancelOut() throws InterruptedException {
+        String start = "2030-01-16T09:00:00Z";
+        String end = "2030-01-16T09:30:00Z";
+        api.post("/v1/markets/gsp/limits", "{'start': '%s', 'end': '%s', 'importLimitKw': 0}".formatted(start, end));
+        api.post(
+                "/v1/markets/gsp/supply",
+                "{'slots': [{'start': '%s', 'tranches': [{'pricePerMwh': 100, 'quantityKw': 400}]}]}".formatted(start));
+        String order = "{'sequence': 1, 'action': 'place', 'orderId': 'o1', 'energyKwh': 2, 'maxPowerKw': 4,"
+                + " 'serviceLevel': 'gold', 'limitPricePerMwh': 300,"
+                + " 'earliestStart': '%s', 'deadline': '%s', 'side': ".formatted(start, end);
+        String buyer = enrolDevice("relief-buyer", "north-1");
+        api.post(buyer + "/commands", order + "'buy'}");
+        api.post(enrolDevice("relief-seller", "south-1") + "/commands", order + "'sell'}");
+        waitUntilFilled(buyer);
+
+        assertThat(api.get("/v1/settlement?from=" + start + "&to=" + end).findValuesAsText("marketId"))
+                .containsExactlyInAnyOrder("north-1", "south-1");
     }
 
     @Test
