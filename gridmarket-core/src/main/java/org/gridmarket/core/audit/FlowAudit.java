@@ -17,7 +17,7 @@ import org.gridmarket.core.order.FillKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums schedule changes up the network and checks the flow through every node against its limits. Base load
+ * Sums schedule changes up the network and checks the flow through every node against its limits less its margin. Base load
  * alone may exceed a limit, but then no fill below the node may flow in that direction.
  *
  * <p>{@link #finish} checks every instant of the final schedule, and accepts the shards' events in any interleaving.
@@ -98,6 +98,8 @@ public final class FlowAudit {
             node.initialChildIds = Set.copyOf(market.childIds());
         } else if (operation instanceof Operation.SetLimit limit) {
             getNode(limit.marketId()).capacity.requestLimit(limit);
+        } else if (operation instanceof Operation.SetMargin margin) {
+            getNode(margin.marketId()).capacity.requestMargin(margin.marginWatts());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             baseLoad.loads().forEach(getNode(baseLoad.marketId()).capacity::requestBaseLoad);
         } else if (operation instanceof Operation.OpenMarket market) {

@@ -16,7 +16,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flexible flow that a node's limits and its subtree's base load permit. While a change is pending, the market
+ * The flexible flow that a node's limits, its margin and its subtree's base load permit. While a change is pending, the market
  * promises only the loosest of the old and new values.
  */
 final class NodeCapacity {
@@ -27,6 +27,7 @@ final class NodeCapacity {
     private static final long GAP_LOOKBACK_MILLIS = 6 * CHECKED_GAP_MILLIS;
 
     private final List<LimitChange> limitChanges = new ArrayList<>();
+    private final List<MarginChange> marginChanges = new ArrayList<>();
     private final Long2ObjectMap<Load> loadsByPeriod = new Long2ObjectOpenHashMap<>();
     private final Set<Long> pendingPeriods = new HashSet<>();
     private final LongList gapPeriods = new LongArrayList();
@@ -38,6 +39,8 @@ final class NodeCapacity {
     record Bounds(long minimumWatts, long maximumWatts) {}
 
     private record LimitChange(SetLimit limit, long effectiveMillis) {}
+
+    private record MarginChange(long watts, long effectiveMillis) {}
 
     /** The base load of one half hour, as the range of the effective and pending forecasts. */
     private static final class Load {
@@ -62,6 +65,10 @@ final class NodeCapacity {
         limitChanges.add(new LimitChange(limit, PENDING));
     }
 
+    void requestMargin(long watts) {
+        marginChanges.add(new MarginChange(watts, PENDING));
+    }
+
     void requestBaseLoad(BaseLoad baseLoad) {
         gapPeriods.forEach((long periodMillis) -> setLoadRange(periodMillis, 0, 0));
         gapPeriods.clear();
@@ -77,6 +84,8 @@ final class NodeCapacity {
     void markEffective(long fromMillis) {
         limitChanges.replaceAll(
                 change -> change.effectiveMillis() == PENDING ? new LimitChange(change.limit(), fromMillis) : change);
+        marginChanges.replaceAll(
+                change -> change.effectiveMillis() == PENDING ? new MarginChange(change.watts(), fromMillis) : change);
         for (long periodMillis : pendingPeriods) {
             if (periodMillis >= fromMillis) {
                 long watts = getLoad(periodMillis).latestWatts;
@@ -119,7 +128,18 @@ final class NodeCapacity {
         long importWatts = computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts);
         long exportWatts = computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts);
         Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
-        return new Bounds(-exportWatts - load.subtreeHighestWatts, importWatts - load.subtreeLowestWatts);
+        long marginWatts = computeMarginWatts(instantMillis);
+        return new Bounds(
+                marginWatts - exportWatts - load.subtreeHighestWatts,
+                importWatts - marginWatts - load.subtreeLowestWatts);
+    }
+
+    private long computeMarginWatts(long instantMillis) {
+        long watts = 0;
+        for (MarginChange change : marginChanges) {
+            watts = change.effectiveMillis() <= instantMillis ? change.watts() : Math.min(watts, change.watts());
+        }
+        return watts;
     }
 
     private long computeLimitWatts(long instantMillis, Direction direction, long ratingWatts) {
@@ -132,8 +152,9 @@ final class NodeCapacity {
         return watts;
     }
 
-    /** Passes on each instant at which a limit may change. */
+    /** Passes on each instant at which a limit or the margin may change. */
     void forEachLimitEdge(LongConsumer consumer) {
+        marginChanges.forEach(change -> consumer.accept(change.effectiveMillis()));
         for (LimitChange change : limitChanges) {
             consumer.accept(change.limit().startMillis());
             consumer.accept(change.limit().endMillis());

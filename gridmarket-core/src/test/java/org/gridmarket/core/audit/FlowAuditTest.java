@@ -95,6 +95,35 @@ class FlowAuditTest {
         assertThat(violations.listExamples()).singleElement().asString().contains("'a'", "11 W");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1})
+    void findsAFlowInsideTheMarginFromWhenThatIsEffective(long sign) {
+        audit.addChange("a", START_MILLIS, END_MILLIS, sign * 71);
+        audit.apply(new Operation.SetMargin("root", 30));
+        audit.checkCommit();
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.markEffective("root", MIDDLE_MILLIS);
+        audit.finish();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "-70 to 70 W");
+    }
+
+    @Test
+    void appliesALowerMarginWhileItIsPending() {
+        audit.apply(new Operation.SetMargin("root", 30));
+        audit.markEffective("root", START_MILLIS - 60_000);
+        audit.apply(new Operation.SetMargin("root", 20));
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.checkCommit();
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.addChange("b", START_MILLIS, END_MILLIS, 1);
+        audit.checkCommit();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "-80 to 80 W");
+    }
+
     @Test
     void keepsTheBaseLoadOfANewFeederPending() {
         attachFeederWithBaseLoad(50);

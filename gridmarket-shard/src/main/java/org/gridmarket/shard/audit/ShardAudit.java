@@ -129,6 +129,7 @@ final class ShardAudit implements StoredShard.Visitor {
             step.operations.add(operation);
         }
         if (operation instanceof Operation.SetLimit
+                || operation instanceof Operation.SetMargin
                 || operation instanceof Operation.SetBaseLoad
                 || operation instanceof Operation.OpenMarket) {
             changedMarketIds.add(((Operation.OnMarket) operation).marketId());
