@@ -5,7 +5,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.LogCheck;
 import org.gridmarket.faultcheck.injection.Fault;
 import org.gridmarket.faultcheck.injection.FaultCluster;
+import org.gridmarket.faultcheck.workload.ExtraWorkload;
 import org.gridmarket.faultcheck.workload.WorkloadOptions;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -53,6 +56,13 @@ final class FaultCheckCommand implements Callable<Integer> {
 
     @Option(names = "--moves", description = "Moves markets between shards throughout the run.")
     private boolean movesMarkets;
+
+    @Option(
+            names = "--extra-workloads",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Adds any of: ${COMPLETION-CANDIDATES}.")
+    private Set<ExtraWorkload> extraWorkloads = EnumSet.noneOf(ExtraWorkload.class);
 
     @Option(
             names = "--retention-seconds",
@@ -155,7 +165,9 @@ final class FaultCheckCommand implements Callable<Integer> {
     private FaultCheck createCheck(Consumer<String> output) throws IOException {
         Duration retention = retentionSeconds == null ? null : Duration.ofSeconds(retentionSeconds);
         return new FaultCheck(
-                outputDirectory, new WorkloadOptions(commandsPerSecond, seed, movesMarkets, retention), output);
+                outputDirectory,
+                new WorkloadOptions(commandsPerSecond, seed, movesMarkets, retention, extraWorkloads),
+                output);
     }
 
     private List<Fault> selectKinds() {

@@ -183,7 +183,8 @@ public final class FaultCheck {
                 findings,
                 scenario.getNetwork(),
                 Futures.await(client.getQueries().getClock()),
-                getRetention());
+                getRetention(),
+                CheckScenario.MAX_SUPPLY_PRICE);
         try (Recorder recorder = new Recorder(outputDirectory)) {
             recorder.addListener(checker);
             Workload workload = new Workload(cluster, client, recorder, scenario, workloadOptions);

@@ -14,6 +14,7 @@ import org.gridmarket.core.order.EventType;
 /** Passes each observation to every check. Not thread-safe. */
 public final class HistoryChecker implements Consumer<Observation> {
     private final LimitCheck limitCheck;
+    private final TermsCheck termsCheck;
     private final List<Consumer<Observation>> checks;
     private final Map<EventType, Long> eventCounts = new EnumMap<>(EventType.class);
     private final Table<Setting.Kind, Observation.Outcome, Long> changeCounts = TreeBasedTable.create();
@@ -22,12 +23,14 @@ public final class HistoryChecker implements Consumer<Observation> {
     private long moveCount;
     private long addedFeederCount;
 
-    public HistoryChecker(Findings findings, Network network, MarketClock initialClock, Duration retention) {
+    public HistoryChecker(
+            Findings findings, Network network, MarketClock initialClock, Duration retention, int maxSupplyPrice) {
         startMillis = initialClock.readingMillis();
         latestMillis = startMillis;
         ChangeCheck changeCheck = new ChangeCheck(findings);
         Capacities capacities = new Capacities(network, changeCheck);
         limitCheck = new LimitCheck(findings, capacities);
+        termsCheck = new TermsCheck(findings, maxSupplyPrice);
         checks = List.of(
                 new CommandCheck(findings),
                 new EventCheck(findings),
@@ -35,6 +38,7 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new QuoteCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),
+                termsCheck,
                 changeCheck,
                 capacities,
                 limitCheck);
@@ -66,6 +70,8 @@ public final class HistoryChecker implements Consumer<Observation> {
                 "Operator calls: " + changeCounts,
                 "Market moves: " + moveCount + ", added feeders: " + addedFeederCount + ", hours of market time: "
                         + Duration.ofMillis(latestMillis - startMillis).toHours(),
+                termsCheck.formatCoverage(),
+                "Checked slots of nodes with a negative capacity: " + limitCheck.getOverloadedSlotCount(),
                 "Peak import in thousandths of the capacity: " + limitCheck.getPeakLoadingPermille());
     }
 }

@@ -3,8 +3,10 @@ package org.gridmarket.faultcheck.history;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.gridmarket.core.network.NodeKind;
@@ -40,6 +42,7 @@ final class LimitCheck implements Consumer<Observation> {
     private final Map<NodeSlot, Long> feederWatts = new HashMap<>();
     private final Map<NodeSlot, FlowRange> sampledFeederRanges = new HashMap<>();
     private final Map<String, Map<Long, GrossFlow>> powerStepsByFeederId = new HashMap<>();
+    private final Set<NodeSlot> overloadedSlots = new HashSet<>();
     private final Map<NodeKind, Long> peakLoadingPermille = new EnumMap<>(NodeKind.class);
 
     LimitCheck(Findings findings, Capacities capacities) {
@@ -50,6 +53,10 @@ final class LimitCheck implements Consumer<Observation> {
     /** Returns the highest final import as a share of the capacity, which shows whether the limits were binding. */
     Map<NodeKind, Long> getPeakLoadingPermille() {
         return peakLoadingPermille;
+    }
+
+    int getOverloadedSlotCount() {
+        return overloadedSlots.size();
     }
 
     @Override
@@ -116,6 +123,9 @@ final class LimitCheck implements Consumer<Observation> {
     /** Returns the limits that applied. A direction without {@code knownFills} may be overloaded by base load alone. */
     private FlowRange checkFlow(String nodeId, long instantMillis, FlowRange flow, GrossFlow knownFills) {
         FlowRange permitted = capacities.getPermittedFlow(nodeId, Slots.getStartMillis(instantMillis));
+        if (permitted.minimumWatts() > 0 || permitted.maximumWatts() < 0) {
+            overloadedSlots.add(new NodeSlot(nodeId, Slots.getStartMillis(instantMillis)));
+        }
         FlowRange limits = new FlowRange(
                 knownFills.soldWatts() > 0 ? permitted.minimumWatts() : Math.min(0, permitted.minimumWatts()),
                 knownFills.boughtWatts() > 0 ? permitted.maximumWatts() : Math.max(0, permitted.maximumWatts()));

@@ -10,6 +10,7 @@ public enum Promise {
     LINEARIZABLE_READS("a read reflects everything acknowledged before it"),
     CHANGE_ORDER("an operator's change executes at most once, and never after a later one"),
     LIMITS("committed flow, base load and margin stay within every effective limit"),
+    ORDER_TERMS("every fill is within its order's window, powers, energy and limit price"),
     QUOTES("a quote version has one set of prices, which bind for at most 1 s"),
     CLOCK("market time neither goes back nor runs ahead"),
     MONEY("settlement balances, and equals the charges that devices saw"),

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * the feeders and one substation have forecasts of load or generation, with gaps.
  */
 public final class CheckScenario implements Scenario {
+    /** No tranche has a higher price, so a sale above it is relief. */
+    public static final int MAX_SUPPLY_PRICE = 17_000;
+
     static final String ROOT_ID = "gsp";
     static final int DEVICE_WATTS = 7000;
 
@@ -128,6 +131,22 @@ public final class CheckScenario implements Scenario {
                     List.of(new Tranche(price, limitWatts / 2), new Tranche(price + 5000, limitWatts))));
         }
         return new Operation.PublishSupply(ROOT_ID, slots);
+    }
+
+    /** Draws one to four tranches of uneven widths for one supplied slot. Together they cover the supply point's limit. */
+    Operation.PublishSupply drawRepublication(long marketMillis, Random random) {
+        long limitWatts = network.getNode(ROOT_ID).importLimitWatts();
+        int[] prices = random.ints(random.nextInt(1, 5), -2000, MAX_SUPPLY_PRICE)
+                .distinct()
+                .sorted()
+                .toArray();
+        List<Tranche> tranches = IntStream.range(0, prices.length)
+                .mapToObj(index -> new Tranche(
+                        prices[index], index == prices.length - 1 ? limitWatts : random.nextLong(1000, limitWatts / 2)))
+                .toList();
+        long slotMillis =
+                Slots.getStartMillis(marketMillis) + random.nextInt(SUPPLIED_SLOT_COUNT) * Slots.LENGTH_MILLIS;
+        return new Operation.PublishSupply(ROOT_ID, List.of(new SlotSupply(slotMillis, tranches)));
     }
 
     List<Device> getDevices() {

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -25,23 +26,25 @@ final class CommandTraffic {
     private final TradingClients clients;
     private final Recorder recorder;
     private final Random random;
+    private final Set<ExtraWorkload> extraWorkloads;
     private final List<DeviceScript> scripts = new CopyOnWriteArrayList<>();
     private final Map<String, List<Long>> quoteVersionsByFeederId = new ConcurrentHashMap<>();
     private final long intervalNanos;
     private long nextSendNanos = System.nanoTime();
 
     CommandTraffic(
-            TradingClients clients, Recorder recorder, List<Device> devices, int commandsPerSecond, Random random) {
+            TradingClients clients, Recorder recorder, List<Device> devices, WorkloadOptions options, Random random) {
         this.clients = clients;
         this.recorder = recorder;
         this.random = random;
+        extraWorkloads = options.extraWorkloads();
         devices.forEach(this::addDevice);
         Collections.shuffle(scripts, random);
-        intervalNanos = TimeUnit.SECONDS.toNanos(1) / commandsPerSecond;
+        intervalNanos = TimeUnit.SECONDS.toNanos(1) / options.commandsPerSecond();
     }
 
     void addDevice(Device device) {
-        scripts.add(new DeviceScript(device));
+        scripts.add(new DeviceScript(device, extraWorkloads));
     }
 
     void handleQuote(Quote quote) {

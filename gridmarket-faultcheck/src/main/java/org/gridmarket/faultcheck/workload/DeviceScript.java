@@ -2,6 +2,7 @@ package org.gridmarket.faultcheck.workload;
 
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.Action;
@@ -18,17 +19,20 @@ final class DeviceScript {
     private static final long MINUTE_MILLIS = 60_000;
     private static final int MAX_PENDING_COMMANDS = 4;
     private static final long HERD_LEAD_MILLIS = 480 * MINUTE_MILLIS;
+    private static final long SELLER_HERD_LEAD_MILLIS = 540 * MINUTE_MILLIS;
     private static final int HERD_ENERGY_WH = 3000;
 
     private final Device device;
+    private final Set<ExtraWorkload> extraWorkloads;
     private long lastSequence;
     private @Nullable Command lastOrder;
     private int pendingCount;
     private @Nullable Command firstDecided;
     private @Nullable Command lastDecided;
 
-    DeviceScript(Device device) {
+    DeviceScript(Device device, Set<ExtraWorkload> extraWorkloads) {
         this.device = device;
+        this.extraWorkloads = extraWorkloads;
     }
 
     String getFeederId() {
@@ -66,7 +70,40 @@ final class DeviceScript {
         return command;
     }
 
-    private static OrderTerms drawTerms(Side side, long marketMillis, int maxEnergyWh, Random random) {
+    private OrderTerms drawTerms(Side side, long marketMillis, int maxEnergyWh, Random random) {
+        OrderTerms terms;
+        int herdEnergyWh = Math.min(maxEnergyWh, HERD_ENERGY_WH);
+        if (side == Side.SELL && drawSelection(ExtraWorkload.RELIEF, random)) {
+            long leadMillis = random.nextBoolean() ? HERD_LEAD_MILLIS : random.nextInt(3) * Slots.LENGTH_MILLIS;
+            int limitPrice = CheckScenario.MAX_SUPPLY_PRICE + random.nextInt(1, 20_000);
+            terms = createSlotTerms(side, marketMillis + leadMillis, herdEnergyWh, limitPrice);
+        } else if (side == Side.SELL && drawSelection(ExtraWorkload.SELLS, random)) {
+            terms = createSlotTerms(
+                    side, marketMillis + SELLER_HERD_LEAD_MILLIS, herdEnergyWh, OrderTerms.NO_LIMIT_PRICE);
+        } else {
+            terms = drawStandardTerms(side, marketMillis, maxEnergyWh, random);
+        }
+        return drawSelection(ExtraWorkload.FIXED_POWER, random) ? toFixedPower(terms) : terms;
+    }
+
+    /** Returns true for half of the calls if {@code workload} is enabled. Otherwise it draws no random number. */
+    private boolean drawSelection(ExtraWorkload workload, Random random) {
+        return extraWorkloads.contains(workload) && random.nextBoolean();
+    }
+
+    private static OrderTerms toFixedPower(OrderTerms terms) {
+        return new OrderTerms(
+                terms.side(),
+                terms.energyWh(),
+                terms.earliestStartMillis(),
+                terms.deadlineMillis(),
+                terms.maxPowerWatts(),
+                terms.serviceLevel(),
+                terms.limitPrice(),
+                terms.maxPowerWatts());
+    }
+
+    private static OrderTerms drawStandardTerms(Side side, long marketMillis, int maxEnergyWh, Random random) {
         if (side == Side.BUY && random.nextInt(3) == 0) {
             return createHerdTerms(marketMillis, Math.min(maxEnergyWh, HERD_ENERGY_WH));
         }
@@ -86,15 +123,20 @@ final class DeviceScript {
      * be idle, so headroom that is granted twice becomes an overload.
      */
     private static OrderTerms createHerdTerms(long marketMillis, int energyWh) {
-        long startMillis = Slots.getStartMillis(marketMillis) + HERD_LEAD_MILLIS;
+        return createSlotTerms(Side.BUY, marketMillis + HERD_LEAD_MILLIS, energyWh, OrderTerms.NO_LIMIT_PRICE);
+    }
+
+    /** Returns gold terms whose window is the slot of {@code instantMillis}. */
+    private static OrderTerms createSlotTerms(Side side, long instantMillis, int energyWh, int limitPrice) {
+        long startMillis = Slots.getStartMillis(instantMillis);
         return new OrderTerms(
-                Side.BUY,
+                side,
                 energyWh,
                 startMillis,
                 startMillis + Slots.LENGTH_MILLIS,
                 CheckScenario.DEVICE_WATTS,
                 ServiceLevel.GOLD,
-                OrderTerms.NO_LIMIT_PRICE);
+                limitPrice);
     }
 
     synchronized void handleResult(Command command, CommandResult result) {

@@ -26,14 +26,24 @@ record OperatorTraffic(
     private static final long READ_INTERVAL_MILLIS = 200;
 
     void changeLimits() throws InterruptedException, ExecutionException, TimeoutException {
+        scaleLimits(4000, 13_000);
+    }
+
+    /** Sets limits of up to a tenth of the ratings. Margin and base load usually exceed one of them. */
+    void overloadNode() throws InterruptedException, ExecutionException, TimeoutException {
+        scaleLimits(0, 1000);
+    }
+
+    private void scaleLimits(int minBasisPoints, int maxBasisPoints)
+            throws InterruptedException, ExecutionException, TimeoutException {
         NetworkNode node = drawNode();
         long startMillis = drawSlot();
         applyChanges(() -> Change.setLimits(
                 node.id(),
                 startMillis,
                 random.nextInt(1, 3),
-                node.importLimitWatts() * random.nextInt(4000, 13_000) / 10_000,
-                node.exportLimitWatts() * random.nextInt(4000, 13_000) / 10_000));
+                node.importLimitWatts() * random.nextInt(minBasisPoints, maxBasisPoints) / 10_000,
+                node.exportLimitWatts() * random.nextInt(minBasisPoints, maxBasisPoints) / 10_000));
         awaitEffective(node.id());
     }
 

@@ -26,6 +26,7 @@ import org.gridmarket.client.MarketClock;
 import org.gridmarket.client.QuoteSubscription;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.client.ShardState;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -86,20 +87,13 @@ public final class Workload implements AutoCloseable {
                         EventSelection.FROM_START,
                         (shardId, event) -> recorder.addObservation(new Observation.EventDelivered(shardId, event)));
         CommandTraffic commands = new CommandTraffic(
-                tradingClients,
-                recorder,
-                scenario.getDevices(),
-                options.commandsPerSecond(),
-                new Random(seeds.nextLong()));
+                tradingClients, recorder, scenario.getDevices(), options, new Random(seeds.nextLong()));
         quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
         startLoop(
-                Duration.ofSeconds(2),
-                () -> client.getOperations()
-                        .apply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom))
-                        .get());
+                Duration.ofSeconds(2), () -> publishSupply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom)));
         startLoop(
                 Duration.ofSeconds(1),
                 () -> clock = client.getQueries().getClock().get());
@@ -117,13 +111,33 @@ public final class Workload implements AutoCloseable {
                     Duration.ofMillis(300),
                     new MoveTraffic(client, recorder, new Random(seeds.nextLong()))::moveMarket);
         }
-        startOperators(new ChangeSender(cluster, recorder), scenario, commands, seeds);
+        ChangeSender sender = new ChangeSender(cluster, recorder);
+        startOperators(sender, scenario, commands, seeds);
         startSettingReaders(scenario);
+        if (options.extraWorkloads().contains(ExtraWorkload.NEGATIVE_CAPACITY)) {
+            startLoop(Duration.ofSeconds(2), createOperator(sender, scenario, seeds)::overloadNode);
+        }
+        if (options.extraWorkloads().contains(ExtraWorkload.REPUBLICATION)) {
+            Random random = new Random(seeds.nextLong());
+            startLoop(
+                    Duration.ofMillis(250),
+                    () -> publishSupply(scenario.drawRepublication(clock.getMarketMillis(), random)));
+        }
+    }
+
+    /** Publications are serialized, because the cluster refuses one that a later one has overtaken. */
+    private synchronized void publishSupply(Operation.PublishSupply supply)
+            throws InterruptedException, ExecutionException {
+        client.getOperations().apply(supply).get();
+    }
+
+    private OperatorTraffic createOperator(ChangeSender sender, CheckScenario scenario, Random seeds) {
+        return new OperatorTraffic(
+                sender, settings, scenario, () -> clock.getMarketMillis(), new Random(seeds.nextLong()));
     }
 
     private void startOperators(ChangeSender sender, CheckScenario scenario, CommandTraffic commands, Random seeds) {
-        Supplier<OperatorTraffic> operators = () -> new OperatorTraffic(
-                sender, settings, scenario, () -> clock.getMarketMillis(), new Random(seeds.nextLong()));
+        Supplier<OperatorTraffic> operators = () -> createOperator(sender, scenario, seeds);
         List<Step> steps = List.of(
                 operators.get()::changeLimits,
                 operators.get()::changeLimits,

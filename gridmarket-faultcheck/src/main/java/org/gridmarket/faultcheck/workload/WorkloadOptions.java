@@ -1,6 +1,7 @@
 package org.gridmarket.faultcheck.workload;
 
 import java.time.Duration;
+import java.util.Set;
 import org.gridmarket.core.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ public record WorkloadOptions(
         int commandsPerSecond,
         long seed,
         boolean movesMarkets,
-        @Nullable Duration retention) {
+        @Nullable Duration retention,
+        Set<ExtraWorkload> extraWorkloads) {
     public WorkloadOptions {
         Limits.checkRange("rate", commandsPerSecond, 200, 100_000);
         if (retention != null) {

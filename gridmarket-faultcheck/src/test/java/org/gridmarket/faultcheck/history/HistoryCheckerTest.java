@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HistoryCheckerTest {
     private static final long NOW_MILLIS = 100 * Slots.LENGTH_MILLIS;
     private static final long SLOT_MILLIS = NOW_MILLIS + Slots.LENGTH_MILLIS;
+    private static final long HALF_HOUR_SPAN = 1 << 2;
     private static final Duration RETENTION = Duration.ofHours(1);
     private static final Observation SAMPLE_START = new Observation.FlowSampleStarted();
     private static final Observation SAMPLE_END = new Observation.FlowSampleEnded();
@@ -39,7 +40,8 @@ class HistoryCheckerTest {
                     new NetworkNode("a", "root", NodeKind.FEEDER, 1000, 1000),
                     new NetworkNode("b", "root", NodeKind.FEEDER, 1000, 1000))),
             new MarketClock(NOW_MILLIS, 1, System.nanoTime()),
-            RETENTION);
+            RETENTION,
+            0);
 
     @Test
     void acceptsFillThatArrivesBeforeTheReleaseThatAllowedIt() {
@@ -119,6 +121,23 @@ class HistoryCheckerTest {
                 .containsExactly(Promise.LIMITS);
     }
 
+    /** The order buys 400 Wh in the next slot, at 600 W to 700 W and a limit price of 50. */
+    @ParameterizedTest
+    @CsvSource({"1, 600, 50, true", "1, 599, 50, false", "1, 701, 50, false", "1, 600, 51, false", "2, 600, 50, false"})
+    void comparesFillWithTheTermsOfItsOrder(long slotIndex, long watts, long price, boolean isValid) {
+        long placeGoldBuyWithAllTerms = 0b10_1101_0101;
+        OrderProto.DeviceEvent event = createEvent("a", 1, slotIndex, watts, price)
+                .setType(OrderProto.EventType.EVENT_TYPE_ACCEPTED)
+                .addAllCommand(List.of(
+                        placeGoldBuyWithAllTerms, 1L, 400L, 700L, 2 * HALF_HOUR_SPAN, HALF_HOUR_SPAN, 50L, 600L))
+                .build();
+
+        new TermsCheck(findings, 0)
+                .accept(new Observation.EventDelivered(1, DecodedEvent.decode(event.toByteString())));
+
+        assertThat(findings.isClean()).isEqualTo(isValid);
+    }
+
     @Test
     void findsSkippedEvent() {
         assertThat(checkHistory(createDelivery("a", 1, 10), createDelivery("a", 3, 10)))
@@ -184,21 +203,25 @@ class HistoryCheckerTest {
 
     /** Creates the delivery of an event that changes the whole of the next slot by {@code watts}. */
     private static Observation.EventDelivered createDelivery(String feederId, long sequence, long watts) {
-        long hasStartDurationAndPower = 0b11100;
-        long halfHourSpan = 1 << 2;
         return new Observation.EventDelivered(
                 1,
-                DecodedEvent.decode(OrderProto.DeviceEvent.newBuilder()
-                        .setDeviceId(feederId + "-device")
-                        .setFeederId(feederId)
-                        .setOrderId("order")
-                        .setSequence(sequence)
-                        .setTimeMillis(NOW_MILLIS)
-                        .setType(OrderProto.EventType.EVENT_TYPE_FILLED)
-                        .setStatus(OrderProto.OrderStatus.ORDER_STATUS_FILLED)
-                        .setQuoteVersion(1)
-                        .addAllChanges(List.of(hasStartDurationAndPower, halfHourSpan, halfHourSpan, watts, 0L))
-                        .build()
-                        .toByteString()));
+                DecodedEvent.decode(
+                        createEvent(feederId, sequence, 1, watts, 0).build().toByteString()));
+    }
+
+    private static OrderProto.DeviceEvent.Builder createEvent(
+            String feederId, long sequence, long slotIndex, long watts, long price) {
+        long hasStartDurationAndPower = 0b11100;
+        return OrderProto.DeviceEvent.newBuilder()
+                .setDeviceId(feederId + "-device")
+                .setFeederId(feederId)
+                .setOrderId("order")
+                .setSequence(sequence)
+                .setTimeMillis(NOW_MILLIS)
+                .setType(OrderProto.EventType.EVENT_TYPE_FILLED)
+                .setStatus(OrderProto.OrderStatus.ORDER_STATUS_FILLED)
+                .setQuoteVersion(1)
+                .addAllChanges(
+                        List.of(hasStartDurationAndPower, slotIndex * HALF_HOUR_SPAN, HALF_HOUR_SPAN, watts, price));
     }
 }
