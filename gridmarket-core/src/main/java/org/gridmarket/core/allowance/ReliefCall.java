@@ -16,6 +16,11 @@ public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefL
         return new ReliefCall(sequence, newStep, depth, newLots);
     }
 
+    /** Returns this request's lots with the totals of {@code responseLots}. */
+    public List<ReliefLot> sumResponses(List<ReliefLot> responseLots) {
+        return step.isSellerStep() ? ReliefLot.sumSales(lots, responseLots) : ReliefLot.sumParts(lots, responseLots);
+    }
+
     public ReliefCall transfer(Codec codec) {
         return new ReliefCall(
                 codec.transfer(sequence),

@@ -2,6 +2,7 @@ package org.gridmarket.core.allowance;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -12,16 +13,35 @@ import org.gridmarket.core.state.Codec;
  * @param energyPrice the energy price at the congested market when it created the lot
  * @param priority for one order's lot, its rank or its negated ask
  * @param minWatts for one order's lot, the least part that the order can take
+ * @param saleSecond the second from which the sellers deliver, as a mean weighted by power, or {@link #NO_SALE}. A buyer that
+ *     starts later still has to fund their premium. Before the sale it is the offers' trading second, less a margin for each link
+ *     between shards that the lot has passed.
  */
-public record ReliefLot(long rowId, int cost, int energyPrice, long watts, int priority, int minWatts) {
+public record ReliefLot(
+        long rowId, int cost, int energyPrice, long watts, int priority, int minWatts, long saleSecond) {
+    public static final long NO_SALE = Limits.MAX_TIME_MILLIS / 1000;
+
     private static final ReliefLot BLANK = new ReliefLot(0, 0, 0, 0);
 
     public ReliefLot(long rowId, int cost, int energyPrice, long watts) {
-        this(rowId, cost, energyPrice, watts, 0, 0);
+        this(rowId, cost, energyPrice, watts, 0, 0, NO_SALE);
     }
 
     public ReliefLot withWatts(long newWatts) {
-        return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts);
+        return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts, saleSecond);
+    }
+
+    public ReliefLot withCost(int newCost) {
+        return new ReliefLot(rowId, newCost, energyPrice, watts, priority, minWatts, saleSecond);
+    }
+
+    public ReliefLot withSaleSecond(long newSaleSecond) {
+        return new ReliefLot(rowId, cost, energyPrice, watts, priority, minWatts, newSaleSecond);
+    }
+
+    /** Returns one order's part of this lot. */
+    public ReliefLot createPart(long partWatts, int partPriority, int partMinWatts) {
+        return new ReliefLot(rowId, cost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond);
     }
 
     /** Returns the total power of {@code rowId} in {@code lots}. */
@@ -36,6 +56,23 @@ public record ReliefLot(long rowId, int cost, int energyPrice, long watts, int p
     /** Returns {@code lots} with the total powers of their rows in {@code parts}. */
     public static List<ReliefLot> sumParts(List<ReliefLot> lots, List<ReliefLot> parts) {
         return mapWatts(lots, lot -> findWatts(parts, lot.rowId));
+    }
+
+    /** Does what {@link #sumParts} does for the sellers' {@code parts}, and takes the mean of their sale seconds, rounded down. */
+    public static List<ReliefLot> sumSales(List<ReliefLot> lots, List<ReliefLot> parts) {
+        return sumParts(lots, parts).stream()
+                .map(lot -> lot.withSaleSecond(computeMeanSaleSecond(lot, parts)))
+                .toList();
+    }
+
+    private static long computeMeanSaleSecond(ReliefLot sum, List<ReliefLot> parts) {
+        List<ReliefLot> sales =
+                parts.stream().filter(part -> part.rowId == sum.rowId).toList();
+        long originSecond = sales.get(0).saleSecond;
+        long wattSeconds = sales.stream()
+                .mapToLong(sale -> sale.watts * (sale.saleSecond - originSecond))
+                .sum();
+        return originSecond + Math.floorDiv(wattSeconds, sum.watts);
     }
 
     /** Returns {@code lots} with the powers that {@code computeWatts} gives, without those of 0 W or less. */
@@ -60,6 +97,7 @@ public record ReliefLot(long rowId, int cost, int energyPrice, long watts, int p
                         codec.transfer(lot.energyPrice),
                         codec.transfer(lot.watts),
                         codec.getVersion() > 2 ? codec.transfer(lot.priority) : 0,
-                        codec.getVersion() > 2 ? codec.transfer(lot.minWatts) : 0));
+                        codec.getVersion() > 2 ? codec.transfer(lot.minWatts) : 0,
+                        codec.getVersion() > 2 ? codec.transfer(lot.saleSecond) : NO_SALE));
     }
 }

@@ -145,9 +145,43 @@ final class ReliefTrader implements ReliefExecutor {
             this.request = request;
             local = request.depth() == boundary.getDepth();
             selling = request.step().isSellerStep();
-            lots = ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))));
+            lots =
+                    ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))))
+                            .stream()
+                            .map(lot -> selling ? lot.withSaleSecond(getSaleSecond(lot)) : lot)
+                            .toList();
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();
+        }
+
+        private long getSaleSecond(ReliefLot lot) {
+            return request.step().isReserving() ? horizon.getTradingSecond() : getFillSecond(lot);
+        }
+
+        private long getFillSecond(ReliefLot lot) {
+            return Math.max(horizon.getStartSecond(Horizon.toSlot(getRow(lot))), horizon.getTradingSecond());
+        }
+
+        /** Returns the cost at which a buyer also funds the sellers' premium for the seconds by which its fill starts later. */
+        private long computeFundingCost(ReliefLot lot) {
+            long premium = lot.cost() - (long) Horizon.toDirection(getRow(lot)).getSign() * lot.energyPrice();
+            long missedPremium = Math.max(0, premium) * computeMissedSeconds(lot);
+            return lot.cost() - Math.floorDiv(-missedPremium, quoter.getRemainingSeconds(getRow(lot)));
+        }
+
+        /** Before the sale, the offers' delay is the estimate. The purchase arrives one round trip after the bid. */
+        private long computeMissedSeconds(ReliefLot lot) {
+            if (!request.step().isReserving()) {
+                return Math.max(0, getFillSecond(lot) - lot.saleSecond());
+            }
+            long delaySeconds = Math.max(0, horizon.getTradingSecond() - lot.saleSecond());
+            return horizon.getTradingSecond() + 2 * delaySeconds > getFillSecond(lot) ? delaySeconds : 0;
+        }
+
+        /** Returns the funding cost, up to the buyer's limit price and the operator's cap. */
+        private int computeBuyerCost(int order, ReliefLot lot) {
+            int maxCost = Math.min(orders.getMaxCost(order), quoter.computeMaxCost(getRow(lot)));
+            return (int) Math.max(lot.cost(), Math.min(computeFundingCost(lot), maxCost));
         }
 
         private long computeHeadroomWatts(int congestedRow) {
@@ -251,7 +285,8 @@ final class ReliefTrader implements ReliefExecutor {
                     watts = quoter.computeWatts(order, row, getOrderCost(lot), remainingWh, watts);
                 }
                 int minWatts = matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row));
-                if (watts >= minWatts) {
+                if (watts >= minWatts
+                        && (selling || trading || computeBuyerCost(order, lot) == computeFundingCost(lot))) {
                     remainingWatts[index] -= watts;
                     remainingWh -= quoter.computeAddedWh(row, watts);
                     freeFillCount--;
@@ -284,11 +319,16 @@ final class ReliefTrader implements ReliefExecutor {
                     watts,
                     request.step().isLocking()));
             int priority = selling ? -quoter.getAskCost(order, getRow(lot)) : ranker.computeRank(order);
-            reservedLots.add(new ReliefLot(lot.rowId(), lot.cost(), lot.energyPrice(), watts, priority, minWatts));
+            reservedLots.add(lot.createPart(watts, priority, minWatts));
         }
 
         private void fillOrder(int order, ReliefLot lot, long watts) {
-            trader.tradeRelief(order, getRow(lot), (int) watts, lot, request.depth());
+            trader.tradeRelief(
+                    order,
+                    getRow(lot),
+                    (int) watts,
+                    selling ? lot : lot.withCost(computeBuyerCost(order, lot)),
+                    request.depth());
             hasTraded = true;
             requestCurves.run();
             if (selling) {

@@ -12,6 +12,9 @@ import org.gridmarket.core.state.Codec;
 
 /** A child's part in the open relief round. */
 final class ReliefParticipant {
+    /** The delay of a link between shards for which a bid must be able to fund the premium, on top of the measured one. */
+    private static final int LINK_MARGIN_SECONDS = 2;
+
     private final Child child;
     private List<ReliefLot> askLots = List.of();
     private List<ReliefLot> bidLots = List.of();
@@ -23,15 +26,27 @@ final class ReliefParticipant {
 
     /** Sends {@code request} with the link's next sequence. A link holds one request, so none replaces an unanswered purchase. */
     void sendRequest(ReliefCall request, BiConsumer<String, Update> network) {
-        if (getRequest().step() == ReliefStep.BUY && !hasResponse()) {
+        if (hasUnansweredPurchase()) {
             return;
         }
         Link link = child.getLink();
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
-                .withCall(new ReliefCall(sequence, request.step(), request.depth(), request.lots())));
+                .withCall(new ReliefCall(sequence, request.step(), request.depth(), addLinkMargin(request))));
         link.flushRelief(network);
         requested = true;
+    }
+
+    private List<ReliefLot> addLinkMargin(ReliefCall call) {
+        return call.step().isReserving() && child.getLink().isRemote()
+                ? call.lots().stream()
+                        .map(lot -> lot.withSaleSecond(lot.saleSecond() - LINK_MARGIN_SECONDS))
+                        .toList()
+                : call.lots();
+    }
+
+    boolean hasUnansweredPurchase() {
+        return getRequest().step() == ReliefStep.BUY && !hasResponse();
     }
 
     boolean isAwaited() {
@@ -44,8 +59,7 @@ final class ReliefParticipant {
 
     /** Ends {@code step}, and returns what the child executed, or nothing without a request or a response. */
     List<ReliefLot> takeResult(ReliefStep step) {
-        List<ReliefLot> lots =
-                !requested || isAwaited() ? List.of() : getResponse().lots();
+        List<ReliefLot> lots = !requested || isAwaited() ? List.of() : addLinkMargin(getResponse());
         if (step.isReserving() || step.isTrading()) {
             List<ReliefLot> reservedLots = step.isReserving() ? lots : List.of();
             askLots = step.isSellerStep() ? reservedLots : askLots;

@@ -67,6 +67,7 @@ final class ReliefRouter implements ReliefExecutor {
 
     @Override
     public List<ReliefQuote> refreshQuotes() {
+        closeLatePurchases();
         List<ReliefQuote> mergedQuotes = quotes.mergeQuotes();
         SortedSet<Long> rowIds =
                 new TreeSet<>(boundary.getLink().getIncomingRelief().offeredRowIds());
@@ -78,6 +79,16 @@ final class ReliefRouter implements ReliefExecutor {
         }
         announceOffers(List.copyOf(rowIds));
         return mergedQuotes;
+    }
+
+    /** Closes the round at the children that have answered its purchase only after it closed here. No round may be open. */
+    private void closeLatePurchases() {
+        participantsById.values().forEach(participant -> participant.sendRequest(ReliefCall.NONE, network));
+        removeClosedParticipants();
+    }
+
+    private void removeClosedParticipants() {
+        participantsById.values().removeIf(participant -> !participant.hasUnansweredPurchase());
     }
 
     private void announceOffers(List<Long> rowIds) {
@@ -102,6 +113,7 @@ final class ReliefRouter implements ReliefExecutor {
     @Override
     public boolean hasQuotes() {
         return !quotes.isEmpty()
+                || !participantsById.isEmpty()
                 || !getAnnouncedRowIds()
                         .equals(boundary.getLink().getIncomingRelief().offeredRowIds());
     }
@@ -235,13 +247,7 @@ final class ReliefRouter implements ReliefExecutor {
         int row = horizon.findTradingRow(lot.rowId());
         List<ReliefShare> shares = listReservedShares(lot, request.step().isSellerStep());
         return ReliefShare.allocateWatts(shares, row < 0 ? 0 : computeMaxWatts(request, lot, row)).stream()
-                .map(share -> new ReliefLot(
-                        lot.rowId(),
-                        lot.cost(),
-                        lot.energyPrice(),
-                        share.maxWatts(),
-                        (int) share.priority(),
-                        share.minWatts()));
+                .map(share -> lot.createPart(share.maxWatts(), (int) share.priority(), share.minWatts()));
     }
 
     /** A child reports no negative floor that nobody needs, so its flow in the congested row stands in for that. */
@@ -290,12 +296,13 @@ final class ReliefRouter implements ReliefExecutor {
             closeRound();
         }
         if (request.step().isReserving()) {
-            return request.lots().stream()
+            return request.sumResponses(executedLots).stream()
+                    .map(lot -> lot.withWatts(ReliefLot.findWatts(request.lots(), lot.rowId())))
                     .flatMap(lot -> mergeReservations(request, lot))
                     .toList();
         }
         // A recall also returns the allowance that no child held.
-        return request.step() == ReliefStep.RECALL ? request.lots() : ReliefLot.sumParts(request.lots(), executedLots);
+        return request.step() == ReliefStep.RECALL ? request.lots() : request.sumResponses(executedLots);
     }
 
     private void closeRound() {
@@ -307,7 +314,7 @@ final class ReliefRouter implements ReliefExecutor {
             }
         }
         lockedRowIds.clear();
-        participantsById.clear();
+        removeClosedParticipants();
         quotes.invalidate();
     }
 

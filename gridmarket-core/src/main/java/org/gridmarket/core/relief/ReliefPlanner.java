@@ -42,7 +42,7 @@ final class ReliefPlanner {
 
     /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
     ReliefCall planNextStep(ReliefCall request, List<ReliefLot> reservedLots) {
-        List<ReliefLot> lots = ReliefLot.sumParts(request.lots(), reservedLots);
+        List<ReliefLot> lots = request.sumResponses(reservedLots);
         return switch (request.step()) {
             case ASK -> {
                 offeredLots = lots;
@@ -81,7 +81,7 @@ final class ReliefPlanner {
             cost = askCost;
             watts += offer.watts();
         }
-        return new ReliefLot(lot.rowId(), Math.min(cost, lot.cost()), lot.energyPrice(), watts);
+        return lot.withCost(Math.min(cost, lot.cost())).withWatts(watts);
     }
 
     private ReliefCall planSale(ReliefCall request, List<ReliefLot> lockedLots) {

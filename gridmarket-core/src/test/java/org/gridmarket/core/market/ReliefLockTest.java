@@ -7,8 +7,10 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -20,6 +22,7 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disturbs a relief round between shards at each of its ticks. "a" holds the substation's headroom, "buyer" queues and "c" sells. */
@@ -176,15 +179,78 @@ class ReliefLockTest {
         assertThat(lockedCount).as("timings with a locked buyer").isPositive();
     }
 
+    /** Market time advances by a second in each tick, so the purchase always starts after the sale. */
+    @ParameterizedTest
+    @CsvSource({"30000, true", "20000, false"})
+    void buyerInTheRunningSlotFundsTheSecondsBeforeItsFill(int maxPremiumPrice, boolean expectsSale) {
+        TestGrid grid = createCongestedTree(0);
+        grid.amend("buyer", buy(5000).withLimitPrice(ENERGY_PRICE + maxPremiumPrice));
+        grid.advanceThroughGates(1);
+        grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+        grid.place("c", sell(5000).withPower(7200).withLimitPrice(ENERGY_PRICE + 20_000));
+
+        for (int tick = 0; tick < TICKS_PER_MINUTE; tick++) {
+            grid.advanceClocks(1000, 0);
+            grid.runTicks(1);
+        }
+
+        assertThat(sumPremiums(grid, "c") < 0).isEqualTo(expectsSale);
+        // The buyer's price is rounded up to a whole unit.
+        assertThat(sumPremiums(grid, "buyer") + sumPremiums(grid, "c")).isBetween(0L, grid.sumEnergyWh("buyer"));
+        grid.finishAudit();
+    }
+
     @Test
-    @ExpectedFailure(
-            "a buyer that stays cut off after the sale until its slot has begun buys less energy than was sold")
-    void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
-            grid.getNetwork().isolateMarket("left");
+    void latePurchaseFundsThePremiumUpToTheCap() {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree();
+                    MarketParameters parameters = grid.getQueries("left").getParameters();
+                    grid.apply(new Operation.Configure(
+                            parameters.withValues(Map.of(Parameter.MAX_RELIEF_RENT.getKey(), 2L * PREMIUM_PRICE))));
+                    return grid;
+                },
+                ReliefLockTest::isolateBuyerForHalfOfTheSlot);
+    }
+
+    /** The derating makes the substation drop a purchase that arrives after the supply point has closed the round. */
+    @Test
+    void lockEndsAtOnceIfALatePurchaseIsDropped() {
+        for (int tickCount = 1; tickCount <= 2 * ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                    .addNode("far", "gsp", 100_000)
+                    .addDevices("far", "e")
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(5)
+                    .build();
+            for (String deviceId : List.of("a", "b")) {
+                grid.place(deviceId, buy(5000));
+                grid.runPriceRounds();
+            }
+            grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+            grid.place("e", sell(5000).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE));
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("substation");
+            grid.setLimits("substation", 5000, 100_000);
             grid.runPriceRounds();
-            grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
+
             grid.getNetwork().clearFaults();
-        });
+            grid.runPriceRounds();
+
+            assertThat(tryCancel(grid, "b")).as("tickCount %d", tickCount).isEqualTo(CommandOutcome.DECIDED);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a buyer that stays cut off until its slot has begun cannot fund an ask at the cap")
+    void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, ReliefLockTest::isolateBuyerForHalfOfTheSlot);
+    }
+
+    private static void isolateBuyerForHalfOfTheSlot(TestGrid grid) {
+        grid.getNetwork().isolateMarket("left");
+        grid.runPriceRounds();
+        grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
+        grid.getNetwork().clearFaults();
     }
 }
