@@ -9,8 +9,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -99,6 +102,41 @@ class FullDiskTest {
                     .containsExactly("fifth", "replacement");
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void fullMemoryRefusesOnlyTheOperationsThatNeedMore(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            List<Operation> setup = List.of(
+                    createAddition("added"),
+                    new Operation.EnrolDevices(
+                            "far", List.of(new Device("new", "new", "far", DeviceKind.EV, 7000, 0))));
+            assertThat(client.applyOperations(FAR_SHARD, setup).getError()).isEmpty();
+            awaitCondition().until(() -> cluster.getHost("b").getMarketMemory().usedBytes() > 0);
+
+            setMemoryUse(cluster, 110, MemoryState.MEMORY_CRITICAL);
+
+            assertThat(client.applyOperations(FAR_SHARD, setup).getError()).isEmpty();
+            assertThat(client.applyOperations(FAR_SHARD, createForecast(Duration.ofDays(3)))
+                            .getError())
+                    .isEmpty();
+            assertThat(client.applyOperations(FAR_SHARD, createForecast(Duration.ofDays(700)))
+                            .getError())
+                    .contains("no memory for more base load");
+            assertThat(client.applyOperations(FAR_SHARD, List.of(createAddition("refused")))
+                            .getError())
+                    .contains("no memory for more markets");
+        }
+    }
+
+    private static Operation createAddition(String marketId) {
+        return new Operation.AddMarket(new NetworkNode(marketId, null, NodeKind.GSP, 1000, 1000), List.of(), List.of());
+    }
+
+    private static List<Operation> createForecast(Duration leadTime) {
+        return List.of(new Operation.SetBaseLoad(
+                "far", List.of(new BaseLoad(TestGrid.START_MILLIS + leadTime.toMillis(), 1))));
     }
 
     private static void setMemoryUse(ShardCluster cluster, int percent, MemoryState expectedState) {

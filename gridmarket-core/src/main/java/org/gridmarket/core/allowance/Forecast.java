@@ -67,6 +67,15 @@ public final class Forecast {
         return version > usedVersion ? createEffective(range) : this;
     }
 
+    long getAllocatedBytes() {
+        return range.getAllocatedBytes() + pending.getAllocatedBytes();
+    }
+
+    /** Includes the published load and the own forecast, which a restored market holds in arrays of their own. */
+    long estimateOwnerBytes() {
+        return getAllocatedBytes() + 2 * range.getAllocatedBytes();
+    }
+
     Forecast transfer(Codec codec) {
         Forecast result = new Forecast(range.transfer(codec), pending.transfer(codec), codec.transfer(usedVersion));
         return codec.isReading() ? result : this;

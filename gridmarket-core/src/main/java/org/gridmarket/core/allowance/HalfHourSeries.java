@@ -52,6 +52,11 @@ final class HalfHourSeries {
         return Arrays.equals(values, other.values) ? new HalfHourSeries(firstPeriod, other.values, defaultValue) : this;
     }
 
+    /** Returns the memory of this series and {@code other}, which may share their array. */
+    long getAllocatedBytesWith(HalfHourSeries other) {
+        return (long) Long.BYTES * (values.length + (other.values == values ? 0 : other.values.length));
+    }
+
     HalfHourSeries transfer(Codec codec) {
         return new HalfHourSeries(codec.transfer(firstPeriod), codec.transfer(values), codec.transfer(defaultValue));
     }

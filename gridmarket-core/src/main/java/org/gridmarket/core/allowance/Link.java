@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * repeated, delayed or reordered.
  */
 public final class Link {
+
     /** The age at which a summary earns no new grant, and a silent parent counts as cut off, at the shortest heartbeat. */
     public static final int MAX_AGE_MILLIS = 1500;
 
@@ -186,6 +187,14 @@ public final class Link {
             outgoingHeader[field] = value;
             markChanged();
         }
+    }
+
+    public long getOutgoingForecastEndMillis() {
+        return outgoingForecast.getEndMillis();
+    }
+
+    public long estimateForecastBytes() {
+        return outgoingForecast.estimateOwnerBytes() + incomingForecast.getAllocatedBytes();
     }
 
     public void setOutgoingForecast(Forecast forecast) {

@@ -45,6 +45,10 @@ final class LoadRange {
                 lowWatts.combineWith(other.lowWatts, combineLow), highWatts.combineWith(other.highWatts, combineHigh));
     }
 
+    long getAllocatedBytes() {
+        return lowWatts.getAllocatedBytesWith(highWatts);
+    }
+
     LoadRange transfer(Codec codec) {
         if (codec.getVersion() == 1) {
             long firstPeriod = codec.transfer(0L);

@@ -164,6 +164,10 @@ public final class BookQueries {
         book.ledger.forEachRow(fromMillis, toMillis, consumer);
     }
 
+    public long estimateFutureFillCount() {
+        return orders.estimateFutureFillCount(book.horizon);
+    }
+
     /** Returns the memory of the orders and the closed slots. */
     public long estimateBookBytes() {
         return orders.getAllocatedBytes()

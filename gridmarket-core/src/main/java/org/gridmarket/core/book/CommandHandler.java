@@ -93,7 +93,7 @@ final class CommandHandler {
             if (terms.side() != orders.getSide(order)) {
                 return RefusalReason.SIDE_CHANGED;
             }
-            return pressure == MemoryPressure.CRITICAL && terms.energyWh() > orders.getEnergyWh(order)
+            return pressure == MemoryPressure.CRITICAL && needsMoreMemory(order, terms)
                     ? RefusalReason.MEMORY_FULL
                     : null;
         }
@@ -113,6 +113,16 @@ final class CommandHandler {
                 : RefusalReason.TOO_MANY_ORDERS;
     }
 
+    /** Returns whether {@code terms} add energy or fills, and leaves the order as it was. */
+    private boolean needsMoreMemory(int order, OrderTerms terms) {
+        long oldFillCount = estimateFillCount(order);
+        int[] savedRow = orders.copyRow(order);
+        setTerms(order, terms);
+        long fillCount = estimateFillCount(order);
+        orders.restoreRow(order, savedRow);
+        return fillCount > oldFillCount || terms.energyWh() > orders.getEnergyWh(order);
+    }
+
     /**
      * Tries {@code terms} on the order without trading, and leaves the order as it was.
      *
@@ -130,6 +140,10 @@ final class CommandHandler {
         return fillable ? advanceLimitWh : UNFILLABLE;
     }
 
+    private long estimateFillCount(int order) {
+        return orders.estimateFillCount(order, orders.getEnergyWh(order), book.horizon);
+    }
+
     private void setTerms(int order, OrderTerms terms) {
         orders.setTerms(order, terms, book.devices, book.horizon.getTradingSecond());
     }
@@ -139,6 +153,7 @@ final class CommandHandler {
         trader.begin(order);
         boolean isRevision = command.action() != Action.PLACE;
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
+        long oldFillCount = isRevision ? estimateFillCount(order) : 0;
         OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
@@ -146,6 +161,7 @@ final class CommandHandler {
             trader.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
         }
+        book.workspace.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
         releaser.releaseExcess(order);
         if (isRevision) {
             book.policy.finishRevision(order, oldClaimedWh);

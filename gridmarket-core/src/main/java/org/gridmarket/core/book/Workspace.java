@@ -52,9 +52,16 @@ public final class Workspace {
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
     int prefetchedSum;
 
+    /** The net change of the estimated fills by all commands in this process. No output depends on it, and no snapshot holds it. */
+    long admittedFillCount;
+
     public Workspace(ShardClock clock, BookOutput output) {
         this.output = output;
         event = new EventBuffer(clock);
+    }
+
+    public long getAdmittedFillCount() {
+        return admittedFillCount;
     }
 
     /** Gives the scans of {@code marketCount} markets the budget for {@code elapsedMillis}. */

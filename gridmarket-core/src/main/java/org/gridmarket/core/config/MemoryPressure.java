@@ -7,7 +7,7 @@ public enum MemoryPressure {
     /** Stops enrolment, and the devices that hold the most orders. Ordinary trading goes on. */
     HIGH(4),
 
-    /** Stops every new order, and every amendment that adds energy. */
+    /** Stops every new order, and every amendment that adds energy or fills. */
     CRITICAL(0);
 
     private final int maxOrdersPerDevice;

@@ -1,15 +1,29 @@
 package org.gridmarket.core.market;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceTable;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that markets take. Books and devices are measured; journal/bug-43-heap-exhaustion.md calibrates the rest. */
 public final class MemoryModel {
     /** A device with ids of ordinary length and one order, for planning. */
     public static final long TRADING_DEVICE_BYTES = 300;
+
+    /** A fill and its share of the spare capacity of the schedules. */
+    static final long FILL_BYTES = 20;
+
+    /** Five arrays in the market and three in its parent, while the forecast is pending. */
+    private static final long FORECAST_PERIOD_BYTES = 64;
+
+    /** The period that a forecast may always cover, since a market sells nothing in a gap. */
+    private static final Duration UNCONDITIONAL_FORECAST_LEAD = Duration.ofDays(7);
 
     private static final long MARKET_BYTES = 7400;
     private static final long CHILD_BYTES = 5000;
@@ -34,13 +48,39 @@ public final class MemoryModel {
                 + childCount * (CHILD_BYTES + slotCount * slotBytes.perChild);
     }
 
+    /** Returns the memory that {@code loads} take in a new market beyond the next week. */
+    public static long estimateForecastBytes(List<BaseLoad> loads, long nowMillis) {
+        return estimateForecastGrowthBytes(null, loads, nowMillis);
+    }
+
+    /** Returns the memory that {@code loads} add beyond the stored forecast of {@code market} and the next week. */
+    static long estimateForecastGrowthBytes(@Nullable Market market, List<BaseLoad> loads, long nowMillis) {
+        long storedEndMillis =
+                market == null ? 0 : market.getBoundary().getLink().getOutgoingForecastEndMillis();
+        long oldEndMillis = Math.max(storedEndMillis, nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis());
+        long endMillis = loads.stream()
+                .mapToLong(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS)
+                .reduce(oldEndMillis, Math::max);
+        return (endMillis - oldEndMillis) / BaseLoad.PERIOD_MILLIS * FORECAST_PERIOD_BYTES;
+    }
+
+    /** Includes the fills that queued orders have yet to receive. */
     static long estimateBytes(MarketParameters parameters, Market market) {
+        long forecastBytes = market.getBoundary().getLink().estimateForecastBytes();
         if (!(market.getAllocator() instanceof Feeder feeder)) {
-            return estimateMarketBytes(parameters, market.listChildIds().size());
+            List<String> childIds = market.listChildIds();
+            return estimateMarketBytes(parameters, childIds.size())
+                    + forecastBytes
+                    + childIds.stream()
+                            .mapToLong(id ->
+                                    Objects.requireNonNull(market.findLink(id)).estimateForecastBytes())
+                            .sum();
         }
         DeviceTable devices = feeder.getDevices();
         return estimateMarketBytes(parameters, 0)
                 + feeder.getQueries().estimateBookBytes()
+                + FILL_BYTES * feeder.getQueries().estimateFutureFillCount()
+                + forecastBytes
                 + devices.getAllocatedBytes()
                 + DEVICE_INDEX_BYTES * devices.getDeviceCount();
     }

@@ -50,7 +50,10 @@ final class OperationHandler {
         } else if (operation instanceof Operation.RemoveDevices remove) {
             removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
+            long addedBytes =
+                    MemoryModel.estimateForecastGrowthBytes(market, baseLoad.loads(), context.clock.getMarketMillis());
             market.setBaseLoad(baseLoad.loads());
+            context.admittedForecastBytes += addedBytes;
         } else if (operation instanceof Operation.PublishSupply supply) {
             market.publishSupply(supply.slots());
         } else if (operation instanceof Operation.SetLimit limit) {

@@ -22,6 +22,9 @@ final class ShardContext {
     private Codec writer = Codec.createWriter();
     private Consumer<ByteBuffer> snapshotSink = chunk -> {};
 
+    /** The memory that forecasts have added in this process. No output depends on it, and no snapshot holds it. */
+    long admittedForecastBytes;
+
     ShardContext(ShardOutput output) {
         this.output = output;
         workspace = new Workspace(clock, output);

@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
@@ -77,6 +78,38 @@ public final class ShardQueries {
         return Arrays.stream(markets.listParentsFirst())
                 .mapToLong(market -> MemoryModel.estimateBytes(getParameters(), market))
                 .sum();
+    }
+
+    /** Returns the memory of those of {@code marketIds} that the shard has. */
+    public long estimateMemoryBytes(Collection<String> marketIds) {
+        return marketIds.stream()
+                .flatMap(id -> Stream.ofNullable(markets.find(id)))
+                .mapToLong(market -> MemoryModel.estimateBytes(getParameters(), market))
+                .sum();
+    }
+
+    /** Returns a counter of the memory for the fills of accepted commands, and for forecasts. Unlike an estimate, it takes constant time. */
+    public long getAdmittedBytes() {
+        return MemoryModel.FILL_BYTES * context.workspace.getAdmittedFillCount() + context.admittedForecastBytes;
+    }
+
+    /** Returns the memory that {@code operation} would add, which is 0 for a repeat. */
+    public long estimateAddedBytes(Operation operation) {
+        if (operation instanceof Operation.AddMarket addition && markets.find(addition.marketId()) == null) {
+            return MemoryModel.estimateMarketBytes(
+                    getParameters(), addition.childIds().size());
+        }
+        if (operation instanceof Operation.EnrolDevices enrolment) {
+            return MemoryModel.TRADING_DEVICE_BYTES
+                    * enrolment.devices().stream()
+                            .filter(device -> markets.getDeviceIndex().find(device.id()) == DeviceIndex.ABSENT)
+                            .count();
+        }
+        if (operation instanceof Operation.SetBaseLoad forecast) {
+            return MemoryModel.estimateForecastGrowthBytes(
+                    markets.find(forecast.marketId()), forecast.loads(), getMarketMillis());
+        }
+        return 0;
     }
 
     public long getQuoteVersion() {

@@ -11,6 +11,7 @@ import org.gridmarket.core.state.ArrayColumn;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.state.TextColumn;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The live orders of a feeder. An order is identified by its row, which is reused after the order
@@ -160,6 +161,23 @@ public final class OrderTable {
 
     public long getAllocatedBytes() {
         return orders.getAllocatedBytes() + ids.getAllocatedBytes() + schedules.getAllocatedBytes();
+    }
+
+    /** Returns the number of fills that the queued orders will add to their schedules. */
+    public long estimateFutureFillCount(Horizon horizon) {
+        long fillCount = 0;
+        for (int order = 0; getQueuedCount() > 0 && order < getRowCount(); order++) {
+            fillCount += isQueued(order) ? estimateFillCount(order, getUnfilledWh(order), horizon) : 0;
+        }
+        return fillCount;
+    }
+
+    /** Returns the number of slots that {@code energyWh} take at the order's usable power, within its window and one horizon. */
+    public long estimateFillCount(int order, long energyWh, Horizon horizon) {
+        long windowSeconds = getDeadline(order) - Math.max(getEarliestStart(order), horizon.getTradingSecond());
+        long seconds = Math.min(
+                Math.max(0, windowSeconds), Units.computeMaxSeconds(energyWh, Math.max(1, getUsableWatts(order))));
+        return Math.min(seconds / horizon.getSlotSeconds() + 1, horizon.getSlotCount());
     }
 
     /** Returns whether the book was far larger than now. */

@@ -1,16 +1,84 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.RefusalReason;
 import org.junit.jupiter.api.Test;
 
 class BookMemoryTest {
+    private static final int SLOT_COUNT = 10;
+
+    @Test
+    void estimateIncludesTheFillsOfQueuedOrders() {
+        String[] deviceIds =
+                IntStream.range(0, 500).mapToObj(index -> "device-" + index).toArray(String[]::new);
+        TestGrid grid = GridBuilder.describeFeeder(1_000_000)
+                .addDevices("feeder", deviceIds)
+                .build();
+        grid.setChecksEnabled(false);
+        grid.apply(new Operation.SetMargin("feeder", 1_000_000));
+        grid.runTicks(4);
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        for (String deviceId : deviceIds) {
+            grid.place(deviceId, buy(SLOT_COUNT * 50).withPower(100).withSlots(1, SLOT_COUNT));
+        }
+        long queuedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
+
+        grid.apply(new Operation.SetMargin("feeder", 0));
+        grid.advanceTo(TestGrid.toSlotMillis(1));
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("feeder", SLOT_COUNT)).isEqualTo(100L * deviceIds.length);
+        assertThat(queuedBytes)
+                .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
+    }
+
+    @Test
+    void criticalMemoryRefusesAnAmendmentThatNeedsMoreFills() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000)
+                .addDevices("feeder", "device")
+                .build();
+        grid.place("device", buy(1000).withPower(2000).withSlots(1, 8));
+        grid.getShards().get(0).getEngine().setMemoryPressure(MemoryPressure.CRITICAL);
+
+        assertThat(grid.amend("device", buy(1000).withPower(250).withSlots(1, 8))
+                        .refusalReason())
+                .isEqualTo(RefusalReason.MEMORY_FULL);
+        assertThat(grid.amend("device", buy(1000).withPower(2000).withSlots(2, 9))
+                        .refusalReason())
+                .isNull();
+    }
+
+    @Test
+    void estimateIncludesALongForecast() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        int periodCount = 700 * 48;
+        Operation forecast = new Operation.SetBaseLoad(
+                "feeder",
+                List.of(
+                        new BaseLoad(TestGrid.toSlotMillis(0), 1),
+                        new BaseLoad(TestGrid.toSlotMillis(periodCount), 1)));
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        long admittedBytes = grid.getQueries("feeder").estimateAddedBytes(forecast);
+
+        grid.apply(forecast);
+        grid.runTicks(8);
+
+        assertThat(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes)
+                .isBetween(3L * Long.BYTES * periodCount, admittedBytes);
+        assertThat(grid.getQueries("feeder").estimateAddedBytes(forecast)).isZero();
+    }
+
     @Test
     void estimateFallsAgainWhenALargeBookExpires() {
         String[] deviceIds =

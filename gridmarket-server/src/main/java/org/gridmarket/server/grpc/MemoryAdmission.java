@@ -1,7 +1,10 @@
 package org.gridmarket.server.grpc;
 
+import java.util.List;
 import java.util.Optional;
-import org.gridmarket.core.market.MemoryModel;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.shard.MarketMemory;
@@ -11,29 +14,53 @@ import org.gridmarket.shard.ShardLeader;
 final class MemoryAdmission {
     private final ShardLeader leader;
     private final MarketMemory memory;
+    private final long[] addedBytesByIndex;
     private long requiredBytes;
 
-    MemoryAdmission(ShardLeader leader, MarketMemory memory) {
+    MemoryAdmission(ShardLeader leader, MarketMemory memory, List<OperationProto.Operation> operations) {
         this.leader = leader;
         this.memory = memory;
         requiredBytes = memory.usedBytes();
+        addedBytesByIndex = needsState(operations)
+                ? leader.getState()
+                        .query(view -> operations.stream()
+                                .mapToLong(operation -> estimateAddedBytes(view.queries(), operation))
+                                .toArray())
+                : new long[operations.size()];
     }
 
-    Optional<String> findRefusal(OperationProto.Operation operation) {
+    /** Returns whether the constructor blocks on the shard's state. */
+    static boolean needsState(List<OperationProto.Operation> operations) {
+        return operations.stream()
+                .anyMatch(operation ->
+                        operation.hasAddMarket() || operation.hasEnrolDevices() || operation.hasSetBaseLoad());
+    }
+
+    Optional<String> findRefusal(int index, OperationProto.Operation operation) {
+        long addedBytes = addedBytesByIndex[index];
+        if (addedBytes == 0) {
+            return Optional.empty();
+        }
+        requiredBytes += addedBytes;
         if (operation.hasAddMarket()) {
-            requiredBytes += MemoryModel.estimateMarketBytes(
-                    leader.getState().getParameters(), operation.getAddMarket().getChildIdsCount());
-            return describeRefusal(requiredBytes > memory.limitBytes(), "markets");
-        }
-        if (operation.hasEnrolDevices()) {
-            requiredBytes += MemoryModel.TRADING_DEVICE_BYTES
-                    * operation.getEnrolDevices().getDevicesCount();
             return describeRefusal(
-                    requiredBytes > memory.getEnrolmentLimitBytes()
-                            || leader.getReplica().getMemoryState() != MemoryState.MEMORY_OK,
-                    "devices");
+                    requiredBytes > memory.limitBytes()
+                            || leader.getReplica().getMemoryState() == MemoryState.MEMORY_CRITICAL,
+                    "markets");
         }
-        return Optional.empty();
+        return describeRefusal(
+                requiredBytes > memory.getEnrolmentLimitBytes()
+                        || leader.getReplica().getMemoryState() != MemoryState.MEMORY_OK,
+                operation.hasEnrolDevices() ? "devices" : "base load beyond the next week");
+    }
+
+    private static long estimateAddedBytes(ShardQueries queries, OperationProto.Operation operation) {
+        try {
+            return queries.estimateAddedBytes(OperationCodec.decode(operation));
+        } catch (InvalidInputException exception) {
+            // The shard reports the error when it reaches the operation.
+            return 0;
+        }
     }
 
     private Optional<String> describeRefusal(boolean isRefused, String subject) {

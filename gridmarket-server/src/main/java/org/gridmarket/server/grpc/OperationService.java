@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
@@ -25,8 +26,10 @@ import org.gridmarket.shard.rpc.Statuses;
 final class OperationService extends OperationServiceGrpc.OperationServiceImplBase {
     private final ShardHost host;
     private final EnrolmentGuard guard;
+    private final Executor admissionExecutor;
 
-    OperationService(ShardHost host, EnrolmentGuard guard) {
+    OperationService(ShardHost host, EnrolmentGuard guard, Executor admissionExecutor) {
+        this.admissionExecutor = admissionExecutor;
         this.host = host;
         this.guard = guard;
     }
@@ -55,12 +58,17 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     .flatMap(OperationService::streamHomeIds)
                     .distinct()
                     .toList();
+            Executor executor =
+                    MemoryAdmission.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run;
             return obtainTicket(leader)
                     .thenCompose(ticket -> guard.runExclusively(
                             request.getShardId(),
                             deviceIds,
                             homeIds,
-                            locations -> applyUpToDuplicate(leader, ticket, request.getOperationsList(), locations)));
+                            locations -> CompletableFuture.completedFuture(request.getOperationsList())
+                                    .thenComposeAsync(
+                                            operations -> applyUpToDuplicate(leader, ticket, operations, locations),
+                                            executor)));
         });
     }
 
@@ -86,10 +94,10 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             List<OperationProto.Operation> operations,
             EnrolmentGuard.Locations locations) {
         OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
-        MemoryAdmission admission = new MemoryAdmission(leader, host.getMarketMemory());
+        MemoryAdmission admission = new MemoryAdmission(leader, host.getMarketMemory(), operations);
         for (OperationProto.Operation operation : operations) {
-            Optional<String> error =
-                    findDuplicate(leader, operation, locations).or(() -> admission.findRefusal(operation));
+            Optional<String> error = findDuplicate(leader, operation, locations)
+                    .or(() -> admission.findRefusal(batch.getOperationsCount(), operation));
             if (error.isPresent()) {
                 return offerBatch(leader, batch.build())
                         .thenApply(response -> response.getError().isEmpty()

@@ -31,7 +31,7 @@ public final class ShardServices {
                         new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT), rates)
                                 .bindService(),
                         new QueryService(queries).bindService(),
-                        new OperationService(host, enrolmentGuard).bindService())
+                        new OperationService(host, enrolmentGuard, createExecutor("memory-admission", 1)).bindService())
                 .map(service -> ServerInterceptors.intercept(service, MovingMarkets.createInterceptor(host)))
                 .toList();
     }
