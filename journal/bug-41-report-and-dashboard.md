@@ -11,3 +11,5 @@
   `DashboardTest.overviewShowsTheExportLimitOfAnExportingRoot` failed without the fix. The other case of `MarketOverviewTest` tests the new flag.
 - **Open.** Recoverable energy is an estimate, which overstates the gain where the children are nearly full too.
 - **Cost.** Not timed.
+- **A further case,** from an independent test of the fix: a full feeder was blamed for energy that its orders could not have taken in their
+  acceptable slots. The loss is now capped by that energy. `ReportTest.attributesNothingToAFullNodeIfTheOrderHadItsFullPower` fails without the cap.

@@ -93,7 +93,8 @@ final class UnservedEnergy {
             }
         }
         // What the order could have taken while no limit bound was lost to its limit price or to supply.
-        double missedWh = Math.max(0, shortfall.requestedWh() - Math.max((double) shortfall.servedWh(), unblockedWh));
+        double usableWh = Math.min((double) shortfall.requestedWh(), blockedWh + unblockedWh);
+        double missedWh = Math.max(0, usableWh - Math.max((double) shortfall.servedWh(), unblockedWh));
         double share = Math.min(1, missedWh / blockedWh);
         for (BlockedSlot slot : blockedSlots) {
             Key key = new Key(slot.node(), shortfall.direction());

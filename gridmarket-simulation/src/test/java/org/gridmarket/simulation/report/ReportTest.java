@@ -161,6 +161,12 @@ class ReportTest {
     }
 
     @Test
+    void attributesNothingToAFullNodeIfTheOrderHadItsFullPower() throws IOException {
+        assertThat(renderReport(formatOrder("17:00", "place", "ev0", 30, "20:00")))
+                .contains("no limit left energy unserved");
+    }
+
+    @Test
     void limitsUnmanagedOrdersToTheRatingOfTheirDevice() throws IOException {
         String order = formatOrder("17:00", "place", "ev0", 5, "20:00");
 
