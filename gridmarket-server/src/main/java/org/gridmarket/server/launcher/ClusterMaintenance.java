@@ -2,6 +2,7 @@ package org.gridmarket.server.launcher;
 
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
+import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.ControlView;
 import org.gridmarket.control.StatusReports;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
@@ -32,6 +35,7 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 
 /** An operator's side of the {@code Maintenance} service. The methods block. */
@@ -64,10 +68,17 @@ public final class ClusterMaintenance {
         return callMethod(MaintenanceGrpc.getGetControlStateMethod(), GetControlStateRequest.getDefaultInstance());
     }
 
-    /** Writes a bundle for each host, and makes the nodes members. The caller starts them. */
+    /** Writes a bundle for each host, and makes the nodes members, or completes an interrupted call. The caller starts them. */
     public List<Member> addNodes(ClusterDirectory directory, List<String> hosts, int basePort, boolean formsCells)
             throws IOException {
         ControlState state = readState();
+        List<Member> lastMembers = state.getMembersList()
+                .subList(Math.max(0, state.getMembersCount() - hosts.size()), state.getMembersCount());
+        if (lastMembers.stream().map(Member::getHost).toList().equals(hosts)
+                && isAdditionUnfinished(directory, new ControlView(state), lastMembers, formsCells)) {
+            directory.updateMembership(state);
+            return lastMembers;
+        }
         List<Member> members = directory.createBundles(state, hosts, basePort);
         try {
             callMethod(
@@ -84,6 +95,20 @@ public final class ClusterMaintenance {
         }
         directory.updateMembership(readState());
         return members;
+    }
+
+    /** Returns whether all of {@code members} are in cells that have not formed, or are spares that cluster.json lacks. */
+    private static boolean isAdditionUnfinished(
+            ClusterDirectory directory, ControlView view, List<Member> members, boolean formsCells) {
+        List<String> listedIds = ClusterFile.read(directory.getClusterFilePath()).nodes().stream()
+                .map(ClusterFile.Node::id)
+                .toList();
+        return members.stream()
+                .map(Member::getId)
+                .allMatch(id -> Files.exists(directory.getBundleDirectory(id))
+                        && (formsCells
+                                ? view.listShardsOfNode(id).stream().anyMatch(ShardAssignment::getForming)
+                                : view.listShardsOfNode(id).isEmpty() && !listedIds.contains(id)));
     }
 
     /** Moves a node's replicas to a spare. The move continues if this call is interrupted. */

@@ -105,7 +105,11 @@ class MaintenanceTest {
                     .hasMessageContaining("multiple of 3");
             assertThat(files.getBundleDirectory("node-4")).doesNotExist();
 
-            maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), 0, true);
+            List<String> hosts = Collections.nCopies(3, LoopbackPorts.HOST);
+            var members = maintenance.addNodes(files, hosts, 0, true);
+            assertThat(maintenance.addNodes(files, hosts, 0, true))
+                    .as("a repeat")
+                    .isEqualTo(members);
 
             assertThat(client.getQueries().listMarkets().join()).hasSize(5);
             try (LocalCluster newNodes = new LocalCluster(options)) {
