@@ -5,4 +5,7 @@
 - **Cause:** both took the set of shards from the directories that they found.
 - **Fix:** `StoredCluster` compares that set with the newest stored control state. Both commands exit with 2, and name each missing shard and its nodes.
 - **Test:** `StoredClusterTest`. It tests the new class, so it cannot run without the fix.
-- **Cost:** none. A copy that holds no readable control state is not checked.
+- **Further cases,** from an independent test of that fix: `replay` exited with 0 on a copy without `*.log` files or without a control state. Both
+  now give 2. One damaged history file stopped `replay` and crashed `audit`; they now continue in another replica, or name the file.
+  `AuditTest` and `StoredClusterTest` fail without these fixes.
+- **Cost:** a copy of only the `shards/` directories is refused. `audit` exits with 1 for missing log files, which look like lost entries.

@@ -24,10 +24,10 @@ public record StoredCluster(Path dataDirectory) {
     /** A node's control state and a backup's, relative to the parent of the directory of shards. */
     private static final List<String> STATE_FILE_PATHS = List.of("control/state.bin", "control-state.bin");
 
-    /** Throws {@link InvalidInputException} if the newest stored control state lists a shard that has no directory. */
+    /** Throws {@link InvalidInputException} if there is no control state, or the newest lists a shard that has no directory. */
     public void requireAllShards() {
         Map<Integer, List<ShardDirectory>> replicasByShardId = Replay.findReplicas(dataDirectory);
-        replicasByShardId.values().stream()
+        ControlState state = replicasByShardId.values().stream()
                 .flatMap(List::stream)
                 .map(replica -> DurableFiles.getParent(replica.path()))
                 .distinct()
@@ -35,7 +35,9 @@ public record StoredCluster(Path dataDirectory) {
                 .filter(Files::exists)
                 .flatMap(StoredCluster::readState)
                 .max(Comparator.comparingLong(ControlState::getVersion))
-                .ifPresent(state -> requireShards(new ControlView(state), replicasByShardId));
+                .orElseThrow(() -> new InvalidInputException("data directory " + dataDirectory + " lacks a readable "
+                        + String.join(" or ", STATE_FILE_PATHS) + ", which lists the shards"));
+        requireShards(new ControlView(state), replicasByShardId);
     }
 
     private void requireShards(ControlView view, Map<Integer, List<ShardDirectory>> replicasByShardId) {

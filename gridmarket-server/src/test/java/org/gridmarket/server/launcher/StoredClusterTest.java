@@ -22,9 +22,12 @@ class StoredClusterTest {
         state.addShardsBuilder().setId(2).addReplicaNodeIds("b");
         Files.createDirectories(directory.resolve("a/shards/1"));
         Files.createDirectories(directory.resolve("a/control"));
-        ControlStateFile.writeState(directory.resolve("a").resolve(statePath), state.build());
         StoredCluster cluster = new StoredCluster(directory);
+        assertThatThrownBy(cluster::requireAllShards)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(statePath);
 
+        ControlStateFile.writeState(directory.resolve("a").resolve(statePath), state.build());
         assertThatThrownBy(cluster::requireAllShards)
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageEndingWith("lacks shard 2 of nodes [b]");

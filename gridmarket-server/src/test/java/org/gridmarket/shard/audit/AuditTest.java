@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,12 +90,30 @@ class AuditTest {
         assertThat(report.violations().listExamples()).isEmpty();
         assertSameResults(directory.resolve("replayed"), directory.resolve("expected"));
 
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            Replay.writeResults(dataDirectory, directory.resolve(nodeId));
+            assertSameResults(directory.resolve(nodeId), directory.resolve("expected"));
+            damageFirstHistoryRecord(new ShardDirectory(getReplica(dataDirectory, nodeId)
+                    .path()
+                    .resolveSibling(String.valueOf(TestGrid.SHARD_IDS.get(0)))));
+        }
+        assertThatThrownBy(() -> Audit.checkCluster(dataDirectory)).hasMessageStartingWith("cannot read shard");
+
         // As in a backup, only the snapshots hold the history.
         for (String nodeId : ShardCluster.NODE_IDS) {
             MoreFiles.deleteRecursively(getReplica(dataDirectory, nodeId).getHistoryDirectory());
         }
         Replay.writeResults(dataDirectory, directory.resolve("from-snapshots"));
         assertSameResults(directory.resolve("from-snapshots"), directory.resolve("expected"));
+    }
+
+    private static void damageFirstHistoryRecord(ShardDirectory replica) throws IOException {
+        Path segment = Collections.min(MoreFiles.listFiles(replica.getHistoryDirectory()));
+        byte[] bytes = Files.readAllBytes(segment);
+        bytes[12] ^= 1;
+        // A snapshot may link the file.
+        Files.delete(segment);
+        Files.write(segment, bytes);
     }
 
     @Test
@@ -193,6 +212,8 @@ class AuditTest {
         Files.write(segment, Files.readAllBytes(segment), StandardOpenOption.APPEND);
 
         assertThat(listFailedChecks()).containsExactly(Check.HISTORY);
+        assertThatThrownBy(() -> Replay.writeResults(directory, directory.resolve("replayed")))
+                .hasMessageContaining("log entries are missing");
     }
 
     @Test

@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.audit.Violations;
 
@@ -22,6 +25,7 @@ public final class Audit {
                 new FlowMerger(shards.stream().map(StoredShard::shardId).toList(), violations);
         Map<Integer, SupplyAudit> supplyAudits =
                 shards.stream().collect(Collectors.toMap(StoredShard::shardId, shard -> new SupplyAudit()));
+        Queue<InvalidInputException> readFailures = new ConcurrentLinkedQueue<>();
         try (var tasks = new ShardTasks<>(
                 shards,
                 shards.size(),
@@ -29,8 +33,15 @@ public final class Audit {
                         shard,
                         violations,
                         merger.getInput(shard.shardId()),
-                        requireNonNull(supplyAudits.get(shard.shardId()))))) {
-            long checkedFromMillis = merger.mergeAll();
+                        requireNonNull(supplyAudits.get(shard.shardId())),
+                        readFailures))) {
+            long checkedFromMillis;
+            try {
+                checkedFromMillis = merger.mergeAll();
+            } catch (RuntimeException exception) {
+                // The merger can fail on the incomplete input of an unreadable shard.
+                throw readFailures.isEmpty() ? exception : readFailures.element();
+            }
             AuditReport.Totals totals = tasks.awaitResults().stream()
                     .reduce(AuditReport.Totals::plus)
                     .orElseThrow();
@@ -42,10 +53,17 @@ public final class Audit {
     }
 
     private static AuditReport.Totals checkShard(
-            StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply)
+            StoredShard shard,
+            Violations violations,
+            FlowMerger.Input flowInput,
+            SupplyAudit supply,
+            Queue<InvalidInputException> readFailures)
             throws IOException {
         try {
             return new ShardAudit(shard, violations, flowInput, supply).run();
+        } catch (IOException exception) {
+            readFailures.add(ShardTasks.createReadFailure(shard, exception));
+            throw exception;
         } finally {
             flowInput.end();
         }

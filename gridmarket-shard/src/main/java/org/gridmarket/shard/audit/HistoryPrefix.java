@@ -15,24 +15,32 @@ import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.ShardObserver;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.HistoryReader;
+import org.gridmarket.shard.history.InvalidRecordException;
 import org.gridmarket.shard.history.SettlementHistory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of a shard's history whose log entries have expired or follow other rules, and so cannot be replayed. */
 final class HistoryPrefix implements AutoCloseable {
-    private final History history;
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryPrefix.class);
+
+    /** The first retains the oldest events. The others replace it from a damaged record on. */
+    private final List<History> histories;
+
     private final long endPosition;
     private @Nullable TemporaryDirectory copyDirectory;
+    private long position;
 
     HistoryPrefix(StoredShard shard, CommittedLog log, long endPosition) throws IOException {
-        History found = findLongestHistory(shard, endPosition);
-        if (found == null) {
+        List<History> found = listHistories(shard, endPosition);
+        if (found.isEmpty()) {
             // A backup has its history only inside the snapshot.
             copyDirectory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
             log.copyAppendOnlyFiles(copyDirectory.getPath());
-            found = new History(copyDirectory.getPath());
+            found = List.of(new History(copyDirectory.getPath()));
         }
-        this.history = found;
+        this.histories = found;
         this.endPosition = endPosition;
     }
 
@@ -45,18 +53,29 @@ final class HistoryPrefix implements AutoCloseable {
 
     /** See {@link History#readExpiredBeforeMillis}. */
     long readExpiredBeforeMillis() throws IOException {
-        return endPosition == 0 ? 0 : history.readExpiredBeforeMillis();
+        return endPosition == 0 ? 0 : histories.get(0).readExpiredBeforeMillis();
     }
 
     /** Passes the retained operations, events and settlement rows to {@code observer}. */
     void read(ShardObserver observer) throws IOException {
-        try (HistoryReader reader = HistoryReader.createSequential(history)) {
-            readRecords(reader, observer);
+        position = 0;
+        for (int index = 0; ; index++) {
+            try (HistoryReader reader = HistoryReader.createSequential(histories.get(index))) {
+                readRecords(reader, observer);
+                return;
+            } catch (InvalidRecordException damage) {
+                long requiredPosition = Math.max(position, histories.get(0).getRetainedPosition());
+                if (index + 1 == histories.size()
+                        || histories.get(index + 1).getRetainedPosition() > requiredPosition) {
+                    throw damage;
+                }
+                LOGGER.warn("Reading around a damaged file: {}", damage.getMessage());
+            }
         }
     }
 
-    /** Returns the history that reaches {@code endPosition} and retains the oldest events. */
-    private static @Nullable History findLongestHistory(StoredShard shard, long endPosition) {
+    /** Returns the histories that reach {@code endPosition}, first the one that retains the oldest events. */
+    static List<History> listHistories(StoredShard shard, long endPosition) {
         List<History> histories = new ArrayList<>();
         for (ShardDirectory replica : shard.replicas()) {
             try {
@@ -67,12 +86,12 @@ final class HistoryPrefix implements AutoCloseable {
         }
         return histories.stream()
                 .filter(history -> history.getEndPosition() >= endPosition)
-                .min(Comparator.comparingLong(History::getRetainedPosition))
-                .orElse(null);
+                .sorted(Comparator.comparingLong(History::getRetainedPosition))
+                .toList();
     }
 
     private void readRecords(HistoryReader reader, ShardObserver observer) throws IOException {
-        for (long position = 0;
+        for (;
                 position < endPosition && reader.seekRetained(position, feederId -> false) < endPosition;
                 position = reader.getNextPosition()) {
             byte[] bytes = reader.getArray();

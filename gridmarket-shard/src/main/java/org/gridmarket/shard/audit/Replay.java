@@ -76,6 +76,10 @@ public final class Replay {
     private static ShardResult replayShard(StoredShard shard, FillSink sink) throws IOException {
         ShardResult result = new ShardResult(sink);
         ShardView finalView = shard.replay(result);
+        if (!HistoryPrefix.listHistories(shard, finalView.historyPosition() + 1).isEmpty()) {
+            throw new IOException("log entries are missing: the logs end at history position "
+                    + finalView.historyPosition() + ", but a replica has later events");
+        }
         result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
         return result;
     }

@@ -48,8 +48,11 @@ final class ShardTasks<T> implements AutoCloseable {
         try {
             return task.run(shard);
         } catch (IOException exception) {
-            throw new InvalidInputException(
-                    "cannot read shard " + shard.shardId() + ": " + exception.getMessage(), exception);
+            throw createReadFailure(shard, exception);
         }
+    }
+
+    static InvalidInputException createReadFailure(StoredShard shard, IOException cause) {
+        return new InvalidInputException("cannot read shard " + shard.shardId() + ": " + cause.getMessage(), cause);
     }
 }
