@@ -90,6 +90,14 @@ class AuditTest {
         assertThat(report.violations().listExamples()).isEmpty();
         assertSameResults(directory.resolve("replayed"), directory.resolve("expected"));
 
+        // As in a backup, only the snapshots hold the history.
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            MoreFiles.deleteRecursively(getReplica(dataDirectory, nodeId).getHistoryDirectory());
+        }
+        Replay.writeResults(dataDirectory, directory.resolve("from-snapshots"));
+        assertSameResults(directory.resolve("from-snapshots"), directory.resolve("expected"));
+
+        // One intact history suffices.
         for (String nodeId : ShardCluster.NODE_IDS) {
             Replay.writeResults(dataDirectory, directory.resolve(nodeId));
             assertSameResults(directory.resolve(nodeId), directory.resolve("expected"));
@@ -98,13 +106,6 @@ class AuditTest {
                     .resolveSibling(String.valueOf(TestGrid.SHARD_IDS.get(0)))));
         }
         assertThatThrownBy(() -> Audit.checkCluster(dataDirectory)).hasMessageStartingWith("cannot read shard");
-
-        // As in a backup, only the snapshots hold the history.
-        for (String nodeId : ShardCluster.NODE_IDS) {
-            MoreFiles.deleteRecursively(getReplica(dataDirectory, nodeId).getHistoryDirectory());
-        }
-        Replay.writeResults(dataDirectory, directory.resolve("from-snapshots"));
-        assertSameResults(directory.resolve("from-snapshots"), directory.resolve("expected"));
     }
 
     private static void damageFirstHistoryRecord(ShardDirectory replica) throws IOException {
