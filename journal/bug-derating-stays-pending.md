@@ -12,6 +12,7 @@
 | The same in reverse, found by reading: an ancestor counted on the cut of a feeder that was cut off from its substation | Under a mandatory target, `LOWEST_FLOOR` leaves out cut-off children | `FirmFlowTest.ancestorsDeratingDoesNotWaitForBronzeBesideASellerOnACutOffFeeder` |
 | With limits of zero, the opposite capacity equals the relief that a negative capacity needs. No turn was possible, and the row was not drained (2 seeds) | A deadlock there signals `CURTAIL_ALL` | `NegativeCapacityTest.rowIsDrainedWhereTheOppositeLimitCarriesExactlyTheRelief` |
 | A deadlocked parent requested allowance up to zero, although its confirmed negative capacity let it pass none on. Its sibling needed that allowance (1 seed) | `SummaryWriter.capFloor` uses the capacity of a turn | `NegativeCapacityTest.headroomThatANegativeCapacityCannotUseGoesToASibling` |
+| Found by a random test of deratings in both directions. A feeder curtailed a buy and a sell together, and `Crosser` refilled them in the same tick, without end | Nothing crosses in a slot under a cut below zero | `FirmFlowTest.deratingInBothDirectionsDoesNotRefillCrossedBronze` |
 
 ## Errors of the checker
 
@@ -19,6 +20,6 @@
   `ProgressChecker` computed it only from the path of each direction.
 - One seed of `CURTAILMENTS_END` took safe turns of 13 W. The checker expected none, because it counts every pending forecast as confirmed.
 - `dependsOnRelief` waived progress in any slot with netted fills below a negative capacity, even without an excess. Now the waiver
-  needs an excess at an ancestor whose two capacities exclude each other.
+  needs an excess in the slot. Without any waiver, two seeds fail in which every turn would break a confirmed limit.
 - An order with any pending release was exempt from the minimum power, and cancelled orders were not checked. Now only an amendment
   exempts a fill, and only until a curtailment cuts it.

@@ -252,18 +252,25 @@ final class Crosser {
 
     /** Returns the power that the order would add in {@code slot} once its siblings have released {@code freedWatts}. */
     private long computeAddedWatts(int order, int slot, int freedWatts) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
-                || book.isOverloaded(Horizon.toRow(slot, orders.getDirection(order)))
+                || book.isOverloaded(row)
+                || mayCurtailCrossed(row)
                 || orders.getLockedHomes().get(orders.getHome(order))
                 || !book.coversRestOfSlot(order, slot)
-                || book.maker.computeBoundaryCost(Horizon.toRow(slot, orders.getDirection(order)))
-                        > orders.getMaxCost(order)) {
+                || book.maker.computeBoundaryCost(row) > orders.getMaxCost(order)) {
             return 0;
         }
         book.readSchedule(order);
         book.workspace.homeBookings.load(book, order);
         book.workspace.homeBookings.assumeSiblingRelease(freedWatts);
         return matcher.computeCrossableWatts(order, slot);
+    }
+
+    /** A cut below zero can take opposite fills together. Crossing them again would hide that cut from the parent. */
+    private boolean mayCurtailCrossed(int row) {
+        return book.boundary.mustCurtailBelowZero(row)
+                || book.boundary.mustCurtailBelowZero(Horizon.toOppositeRow(row));
     }
 
     private void execute(int order, int slot, long start, int importWatts) {

@@ -153,6 +153,22 @@ class FirmFlowTest {
         assertThat(grid.sumEnergyWh("d")).isEqualTo(3500);
     }
 
+    /** The part-slot fills on "left" take headroom in both directions, and the bronze fills on "right" take none. */
+    @Test
+    void deratingInBothDirectionsDoesNotRefillCrossedBronze() {
+        TestGrid grid = createTreeWithOffsetBronze();
+        grid.amend("d", sell(3500).withLevel(ServiceLevel.BRONZE));
+        grid.place("a", buy(3000).withWindow(toSlotMillis(1), toSlotMillis(2) - MINUTE_MILLIS));
+        grid.place("b", sell(3000).withWindow(toSlotMillis(1) + MINUTE_MILLIS, toSlotMillis(2)));
+        grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
+
+        grid.setLimits("substation", 3000, 3000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        grid.finishAudit();
+    }
+
     @Test
     void endedFillReturnsItsHeadroom() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();

@@ -32,7 +32,7 @@ class IdleHeadroomTest {
         grid.setLimits("substation", 8000, 0);
         grid.setPrice("gsp", 1, 4000);
         grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
-        grid.amend("fixed", buy(energyWh).withLimitPrice(limitPrice));
+        grid.amend("fixed", buy(energyWh).withLevel(ServiceLevel.GOLD).withLimitPrice(limitPrice));
         grid.runPriceRounds();
 
         // A fill over the whole slot would give the relief that lets "fixed" release.
