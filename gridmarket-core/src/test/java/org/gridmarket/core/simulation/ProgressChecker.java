@@ -208,7 +208,8 @@ final class ProgressChecker {
     private long computeCurtailmentStepWatts(int slot) {
         return grid.listMarketIds().stream()
                 .filter(id -> hasNettedChildren(id, slot))
-                .filter(id -> hasExcessInSubtree(id, slot) || mustCurtailBothSides(id, slot))
+                .filter(id -> hasExcessInSubtree(id, slot)
+                        || (hasExcessInSubtree(RandomWorkload.ROOT_ID, slot) && dependsOnRelief(id, slot)))
                 .mapToLong(id -> Math.max(0, computeTurnWatts(id, slot)))
                 .reduce(MIN_STEP_WATTS, Math::min);
     }
@@ -241,14 +242,13 @@ final class ProgressChecker {
         return Math.min(0, capacityWatts + otherReliefWatts);
     }
 
-    /** Returns whether an ancestor has an excess, and capacities that no flow fits while it has both buys and sells. */
-    private boolean mustCurtailBothSides(String marketId, int slot) {
-        return grid.getNode(marketId).listPath().stream()
-                .filter(node -> hasExcess(node.getId(), slot))
-                .map(node -> getSlot(node.getId(), slot))
-                .anyMatch(detail -> detail.importFlow().capacityWatts()
-                                + detail.exportFlow().capacityWatts()
-                        < 0);
+    /** Returns whether fills at or below the market need relief for its own or an ancestor's negative capacity. */
+    private boolean dependsOnRelief(String marketId, int slot) {
+        return Direction.BOTH.stream()
+                .filter(direction -> getSoldWatts(marketId, slot, direction) > 0)
+                .anyMatch(direction -> grid.getNode(marketId).listPath().stream()
+                        .anyMatch(node ->
+                                getSlot(node.getId(), slot).getFlow(direction).capacityWatts() < 0));
     }
 
     private long getSoldWatts(String marketId, int slot, Direction direction) {
