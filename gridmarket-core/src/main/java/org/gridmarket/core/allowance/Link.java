@@ -393,7 +393,8 @@ public final class Link {
         acknowledgedVersion = Math.max(acknowledgedVersion, update.acknowledgedVersion);
         peerStampMillis = update.stampMillis;
         echoedMillis = update.echoedMillis;
-        incomingHeader = update.header;
+        // A summary of an older format version has a shorter header.
+        incomingHeader = Arrays.copyOf(update.header, incomingHeader.length);
         acknowledgementDue |= update.needsAcknowledgement;
         heartbeatMillis = toParent ? Math.max(HEARTBEAT_MILLIS, update.heartbeatMillis) : heartbeatMillis;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
@@ -501,7 +502,7 @@ public final class Link {
         transferRows(incoming, !toParent, codec);
         changeVersions.transfer(codec);
         codec.transferBits(changedRows);
-        // A summary's header is shorter in format version 1.
+        // A summary's header is shorter in older format versions.
         outgoingHeader = Arrays.copyOf(codec.transfer(outgoingHeader), outgoingHeader.length);
         incomingHeader = Arrays.copyOf(codec.transfer(incomingHeader), incomingHeader.length);
         outgoingForecast = outgoingForecast.transfer(codec);

@@ -1,6 +1,7 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -141,6 +142,17 @@ public final class SupplyCurves {
         return similar;
     }
 
+    /** Returns a hash of the slot, its prices and the edges between them. */
+    public long hashSlot(long epochSlot) {
+        long hash = Hashing.combine(0, epochSlot);
+        for (int index = 0; index < countTranches(epochSlot); index++) {
+            int tranche = getFirstTranche(epochSlot) + index;
+            hash = Hashing.combine(
+                    Hashing.combine(hash, prices[tranche]), getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche));
+        }
+        return hash;
+    }
+
     public boolean isEqualTo(SupplyCurves other) {
         return other == this
                 || (firstEpochSlot == other.firstEpochSlot
@@ -149,7 +161,7 @@ public final class SupplyCurves {
                         && Arrays.equals(firstTranches, other.firstTranches));
     }
 
-    SupplyCurves transfer(Codec codec) {
+    public SupplyCurves transfer(Codec codec) {
         if (codec.getVersion() == 1) {
             // A start second and one price for each slot. The rows keep those prices until the root sends its curves.
             codec.transfer(0L);

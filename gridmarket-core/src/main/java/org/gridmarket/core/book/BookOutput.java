@@ -14,7 +14,7 @@ public interface BookOutput {
      */
     long onEvent(DeviceEvent event);
 
-    /** Receives each row of a feeder's ledger once, when its slot closes. */
+    /** Receives each row of a feeder's ledger once, when its slot closes. A root's correction of that slot follows when the slot is final there. */
     default void onSettled(SettlementRow row) {}
 
     /** Returns whether the shard should build a {@link Posting} for each schedule change, which costs time. */

@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
@@ -19,13 +20,15 @@ final class DepthWait {
     /** On a fast clock, a wait that begins at the gate must end before its slot starts. See journal/supply-depth.md. */
     static final int MARKET_TIMEOUT_MILLIS = 90_000;
 
-    private record Deadline(long realMillis, long marketMillis) {
-        boolean hasPassed(ShardClock clock) {
-            return clock.getRealMillis() >= realMillis || clock.getMarketMillis() >= marketMillis;
-        }
+    private static final long NO_TARGET = Long.MAX_VALUE;
 
+    /** @param targetWh the order's filled energy at which all that began to wait has traded, or {@link #NO_TARGET} */
+    private record Deadline(long realMillis, long marketMillis, long targetWh) {
         Deadline transfer(Codec codec) {
-            return new Deadline(codec.transfer(realMillis), codec.transfer(marketMillis));
+            return new Deadline(
+                    codec.transfer(realMillis),
+                    codec.transfer(marketMillis),
+                    codec.getVersion() > 2 ? codec.transfer(targetWh) : NO_TARGET);
         }
     }
 
@@ -54,19 +57,41 @@ final class DepthWait {
         }
         if (book.slices.awaitsLevel(slot)) {
             resetTimeout(order);
-        } else if (getOrCreateDeadline(order).hasPassed(book.horizon.getClock())) {
-            return 0;
+        } else {
+            excessWh = applyTimeout(order, energyWh, excessWh);
         }
-        waitingSlots.set(slot);
+        if (excessWh > 0) {
+            waitingSlots.set(slot);
+        }
         return excessWh;
     }
 
-    private Deadline getOrCreateDeadline(int order) {
-        ShardClock clock = book.horizon.getClock();
-        return deadlinesByOrder.computeIfAbsent(
+    /** Returns the part of {@code excessWh} that has not timed out. */
+    private long applyTimeout(int order, long energyWh, long excessWh) {
+        Deadline deadline = deadlinesByOrder.get((long) order);
+        long timedWh = deadline == null ? 0 : deadline.targetWh - book.orders.getFilledWh(order);
+        long waitingWh =
+                deadline != null && hasPassed(deadline) ? IntegerMath.clamp(energyWh - timedWh, 0, excessWh) : excessWh;
+        if (waitingWh > 0 && energyWh - waitingWh >= timedWh) {
+            ShardClock clock = book.horizon.getClock();
+            deadlinesByOrder.put(
+                    (long) order,
+                    new Deadline(
+                            clock.getRealMillis() + TIMEOUT_MILLIS,
+                            clock.getMarketMillis() + MARKET_TIMEOUT_MILLIS,
+                            NO_TARGET));
+        }
+        return waitingWh;
+    }
+
+    /** Limits a new timeout to the next {@code waitingWh} that the order fills. A fill for which headroom arrives later gets its own. */
+    void limitTimeout(int order, long waitingWh) {
+        deadlinesByOrder.computeIfPresent(
                 (long) order,
-                key -> new Deadline(
-                        clock.getRealMillis() + TIMEOUT_MILLIS, clock.getMarketMillis() + MARKET_TIMEOUT_MILLIS));
+                (key, deadline) -> deadline.targetWh == NO_TARGET
+                        ? new Deadline(
+                                deadline.realMillis, deadline.marketMillis, book.orders.getFilledWh(order) + waitingWh)
+                        : deadline);
     }
 
     /** Gives the order's next wait a whole timeout. */
@@ -109,7 +134,8 @@ final class DepthWait {
     }
 
     private boolean hasPassed(Deadline deadline) {
-        return deadline.hasPassed(book.horizon.getClock());
+        ShardClock clock = book.horizon.getClock();
+        return clock.getRealMillis() >= deadline.realMillis || clock.getMarketMillis() >= deadline.marketMillis;
     }
 
     /** Ends the waits that have expired before a pass over the queue, or all if it has left no trade waiting. */
@@ -122,7 +148,7 @@ final class DepthWait {
     }
 
     void transfer(Codec codec) {
-        Deadline blank = new Deadline(0, 0);
+        Deadline blank = new Deadline(0, 0, NO_TARGET);
         if (codec.getVersion() > 1) {
             codec.transferBits(waitingSlots);
         }

@@ -127,6 +127,9 @@ final class Matcher {
             }
         }
         if (waitingWh > 0) {
+            book.depthWait.limitTimeout(order, waitingWh);
+        }
+        if (waitingWh > 0) {
             // The awaited slot may be full when the wait ends, so the next pass must consider the order's other slots
             // too.
             book.markWindowImproved(order, ScanPriority.NONE);
@@ -199,14 +202,22 @@ final class Matcher {
         long spread = spreadBudget < 0 ? 0 : Math.max(0, book.maker.computeSpread(row, energyWh));
         boolean paysSpread = spread <= spreadBudget;
         spreadBudget -= paysSpread ? spread : 0;
-        // In the running slot, a wait would lose energy. But without a share, the slots' costs do not show which is
-        // cheapest.
         long excessWh = book.depthWait.deferExcess(
-                order,
-                row,
-                energyWh,
-                !paysSpread && !evaluator.namesQuote() && (segments.getSlot() > 0 || !book.slices.hasShare()));
+                order, row, energyWh, !paysSpread && !evaluator.namesQuote() && canWait(order, segment, energyWh));
         return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
+    }
+
+    /** The running slot's energy perishes. A fill there waits only to avoid a large spread, and if more power can make up for the wait. */
+    private boolean canWait(int order, int segment, long energyWh) {
+        // Without a share, the slots' costs do not show which is cheapest.
+        if (segments.getSlot() > 0 || !book.slices.hasShare()) {
+            return true;
+        }
+        int seconds = segments.getSeconds(segment) - DepthWait.MARKET_TIMEOUT_MILLIS / 1000;
+        return book.maker.computeSpread(getSegmentRow(order), energyWh) > MIN_COMMAND_SPREAD
+                && energyWh
+                        <= Units.computeEnergyWh(
+                                computeMaxWatts(order, segment) - segments.getHeldWatts(segment), seconds);
     }
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
@@ -10,7 +11,7 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * Releases the fills that no longer fit an order's terms. What others rely on stays firm and waits for headroom. What the
- * feeder's slice would refund below its value at the supply point waits for depth.
+ * feeder's slice would value below its worth at the supply point waits for depth.
  */
 final class Releaser {
     /** 0.1p: a smaller loss on the release of one fill is not worth a balancing round. */
@@ -45,24 +46,36 @@ final class Releaser {
         if (pending && !book.horizon.getClock().isCurrentQuoteValid()) {
             retryAll();
         } else if (pending) {
-            pending = false;
             prefetchReleasedSlots();
-            int previousRow = -1;
-            long waitingWh = 0;
-            for (int fill = schedule.size() - 1; fill >= 0; fill--) {
-                if (plan.getReleasedWatts(schedule, fill) > 0) {
-                    int row = getReleaseRow(order, fill);
-                    waitingWh = awaitDepth(order, fill, row == previousRow ? waitingWh : 0);
-                    previousRow = row;
-                    pending |= waitingWh > 0;
-                    if (!releaseFill(order, fill)) {
-                        pending = true;
-                        awaitHeadroom(order, fill);
-                    }
-                }
-            }
+            pending = !releaseFills(order);
         }
         orders.setReleasePending(order, pending);
+    }
+
+    /** Returns whether all of the plan has executed. */
+    private boolean releaseFills(int order) {
+        boolean complete = true;
+        int waitingRow = -1;
+        long waitingWh = 0;
+        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+            if (plan.getReleasedWatts(schedule, fill) == 0) {
+                continue;
+            }
+            int row = getReleaseRow(order, fill);
+            long plannedFilledWh = orders.getFilledWh(order) - plan.getReleasedWh(schedule, fill);
+            boolean waiting = awaitDepth(order, fill);
+            if (!releaseFill(order, fill)) {
+                complete = false;
+                awaitHeadroom(order, fill);
+            }
+            if (waiting) {
+                complete = false;
+                waitingWh = (row == waitingRow ? waitingWh : 0) + orders.getFilledWh(order) - plannedFilledWh;
+                waitingRow = row;
+                book.slices.requestReleaseDepth(order, row, Math.max(0, waitingWh));
+            }
+        }
+        return complete;
     }
 
     /** Returns whether the headroom allowed all of the planned release. */
@@ -73,23 +86,32 @@ final class Releaser {
                 && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
     }
 
-    /**
-     * Takes the part of the fill's release that waits for a balancing round out of the plan.
-     *
-     * @param waitingWh the energy of the order's later fills in the slot that waits
-     * @return {@code waitingWh} plus that part
-     */
-    private long awaitDepth(int order, int fill, long waitingWh) {
+    /** Takes the part of the fill's release that waits for a balancing round out of the plan, and returns whether there is one. */
+    private boolean awaitDepth(int order, int fill) {
         int row = getReleaseRow(order, fill);
-        long energyWh = plan.getReleasedWh(schedule, fill);
-        long deferredWh = book.releaseWait.deferExcess(order, row, energyWh, losesRefund(row, fill, 0));
+        long energyWh = computeReleasableWh(order, fill);
+        // Even if the refund is capped at what was paid, the next fill would get the tranche that the release reaches.
+        long deferredWh = book.releaseWait.deferExcess(
+                order, row, energyWh, book.maker.computeSpread(row, energyWh) > MAX_IGNORED_LOSS);
         if (deferredWh == 0) {
-            return waitingWh;
+            return false;
         }
-        book.slices.requestReleaseDepth(order, row, waitingWh + deferredWh);
         book.releaseCredits.openAccount(order, book.horizon.toEpochSlot(Horizon.toSlot(row)));
-        plan.deferRelease(schedule, fill, deferredWh, orders.getMinWatts(order));
-        return waitingWh + deferredWh;
+        plan.deferRelease(
+                schedule, fill, plan.getReleasedWh(schedule, fill) - energyWh + deferredWh, orders.getMinWatts(order));
+        return true;
+    }
+
+    /** Returns the part of the fill's planned release that the headroom allows. The rest would take depth that it cannot use. */
+    private long computeReleasableWh(int order, int fill) {
+        long reducibleWatts = trader.getReducibleWatts(order, fill, FillKind.RELEASE);
+        if (reducibleWatts >= plan.getReleasedWatts(schedule, fill)) {
+            return plan.getReleasedWh(schedule, fill);
+        }
+        int heldWatts = schedule.getWatts(fill);
+        int minWatts = orders.isBelowMinimum(order, heldWatts) ? 0 : orders.getMinWatts(order);
+        long keptWatts = Math.max(heldWatts - reducibleWatts, Math.max(minWatts, plan.getKeptWatts(fill)));
+        return schedule.getEnergyWh(fill) - Units.computeEnergyWh(keptWatts, schedule.getSeconds(fill));
     }
 
     /** Returns whether the slice would lower the refund of the fill's planned release, after {@code releasedWh} in its slot. */

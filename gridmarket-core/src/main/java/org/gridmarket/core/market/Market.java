@@ -27,7 +27,10 @@ import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.relief.ReliefCoordinator;
+import org.gridmarket.core.settlement.Posting;
+import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class Market {
     private final Horizon horizon;
     private final Boundary boundary;
     private final Supply supply;
+    private final ClosingCorrections corrections;
     private final QuoteHistory quotes;
     private final Allocator allocator;
     private final ReliefCoordinator relief;
@@ -74,6 +78,7 @@ final class Market {
         nextReviewMillis = horizon.getNextReviewMillis();
         boundary = new Boundary(node, ancestorIds.size(), horizon);
         supply = new Supply(boundary);
+        corrections = new ClosingCorrections(node.id(), boundary);
         quotes = new QuoteHistory(boundary);
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
         List<String> pathIds = new ArrayList<>(ancestorIds);
@@ -103,6 +108,10 @@ final class Market {
 
     QuoteHistory getQuotes() {
         return quotes;
+    }
+
+    ClosingCorrections getCorrections() {
+        return corrections;
     }
 
     Allocator getAllocator() {
@@ -180,6 +189,7 @@ final class Market {
                 context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
             }
             allocator.closeSlot();
+            corrections.closeSlot();
             boundary.closeSlot();
             quotes.closeSlot();
             horizon.closeSlot();
@@ -288,6 +298,7 @@ final class Market {
             applyForecastChange();
         }
         allocator.report();
+        corrections.correctClosedSlot(this::emitCorrection);
         supply.updateBoundary(allocator, this::applyPriceChange);
         Link link = boundary.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
@@ -299,6 +310,13 @@ final class Market {
         if (!boundary.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
         }
+    }
+
+    private void emitCorrection(Posting posting, SettlementRow row) {
+        if (context.output.acceptsPostings()) {
+            context.output.onPosting(posting);
+        }
+        context.output.onSettled(row);
     }
 
     /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
@@ -414,6 +432,7 @@ final class Market {
         horizon.transfer(codec);
         boundary.transfer(codec);
         supply.transfer(codec);
+        corrections.transfer(codec);
         quotes.transfer(codec);
         allocator.transfer(codec);
         open = codec.transfer(open);

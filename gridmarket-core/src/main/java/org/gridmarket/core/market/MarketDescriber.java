@@ -159,7 +159,7 @@ final class MarketDescriber {
                 market.listChildIds(),
                 capacity.getMarginWatts(),
                 shortfalls,
-                Ledger.readReportedTotals(link),
+                Ledger.readReportedTotals(link).plus(market.getCorrections().getTotals()),
                 link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)

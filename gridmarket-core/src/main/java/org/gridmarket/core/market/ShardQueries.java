@@ -167,17 +167,17 @@ public final class ShardQueries {
     }
 
     /**
-     * Returns the summed rows of this shard's feeders for the retained and open slots that start in {@code
+     * Returns the summed rows of this shard's feeders and roots for the retained and open slots that start in {@code
      * [fromMillis, toMillis)}, ordered by slot and node. They cover exactly the events emitted so far.
      */
     public List<SettlementRow> listSettlement(long fromMillis, long toMillis) {
         Map<Long, Map<String, Money>> totals = new TreeMap<>();
-        forEachFeeder(feeder -> feeder.getQueries()
-                .forEachSettlementRow(
-                        fromMillis,
-                        toMillis,
-                        row -> totals.computeIfAbsent(row.slotStartMillis(), start -> new TreeMap<>())
-                                .merge(row.nodeId(), row.money(), Money::plus)));
+        Consumer<SettlementRow> addRow = row -> totals.computeIfAbsent(row.slotStartMillis(), start -> new TreeMap<>())
+                .merge(row.nodeId(), row.money(), Money::plus);
+        forEachFeeder(feeder -> feeder.getQueries().forEachSettlementRow(fromMillis, toMillis, addRow));
+        for (Market market : markets.listParentsFirst()) {
+            market.getCorrections().forEachRow(fromMillis, toMillis, addRow);
+        }
         List<SettlementRow> rows = new ArrayList<>();
         totals.forEach((startMillis, nodes) ->
                 nodes.forEach((nodeId, money) -> rows.add(new SettlementRow(startMillis, nodeId, money))));

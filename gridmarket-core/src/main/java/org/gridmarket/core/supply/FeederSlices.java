@@ -14,6 +14,7 @@ import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SliceReport;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Bits;
@@ -106,7 +107,11 @@ public final class FeederSlices {
         long unpreparedReliefWh = Math.min(0, sign * reliefLoads.getUnpreparedWh(epochSlot));
         return new SliceEdges(curves, epochSlot, direction, edge -> {
             long pendingWh = Math.min(sign * getPendingMoveWh(slot, slice, edge), preparedReliefWh);
-            return slice.getPositionWh(edge) + sign * (pendingWh + unpreparedReliefWh);
+            long positionWh = slice.getPositionWh(edge) + sign * (pendingWh + unpreparedReliefWh);
+            // A feeder that has been cut off since before the new curve can have used more of it than its slice.
+            return signal.round().isRepublished(epochSlot)
+                    ? sign * Math.min(sign * positionWh, sign * getPayment(slot).getPositionWh(edge))
+                    : positionWh;
         });
     }
 
@@ -340,7 +345,8 @@ public final class FeederSlices {
                 || (oldRound.isPreparing(epochSlot) && oldRound.isOpenUnlike(round))) {
             reportedWh[slot] = link.getSliceReport().importsWh().get(epochSlot);
         }
-        long reduction = oldPayment.computeReduction(getPayment(slot), getNetWh(slot));
+        long reduction =
+                oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
         if (reduction != 0 && !oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
             listener.onSupplyCostReduced(slot, reduction);
         }
@@ -486,8 +492,9 @@ public final class FeederSlices {
         heldSlots.clear();
     }
 
-    /** Requests a round for each slot that its last one left unbalanced, such as after a lost message. */
+    /** Requests a round for each slot that its last one left unbalanced, such as after a lost message. It also reports the net imports, which the root needs if the feeder is cut off. */
     public void review() {
+        reportDue = true;
         closeRelief();
         for (int slot = 0; slot < horizon.getSlotCount() && !boundary.isRoot(); slot++) {
             if (hasEdges(slot) && !getSlice(slot).isBalanced(getNetWh(slot))) {
@@ -510,9 +517,7 @@ public final class FeederSlices {
     private void sendReport(
             long preparedRoundId, SlotValues preparedWh, EdgeValues preparedOffsetsWh, DepthDemands demands) {
         reportDue = false;
-        long firstEpochSlot = horizon.toEpochSlot(0);
-        SlotValues importsWh =
-                collectValues(slot -> curves.countTranches(firstEpochSlot + slot) > 1 ? getBalancedWh(slot) : 0);
+        SlotValues importsWh = collectValues(this::getBalancedWh);
         link.setSliceReport(new SliceReport(
                 Math.max(1, boundary.getRatingWatts()),
                 signal.share(),
@@ -550,11 +555,23 @@ public final class FeederSlices {
     }
 
     public void closeSlot() {
+        reportClosedSlot();
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
         removeDemands(horizon.toEpochSlot(0));
         reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
+    }
+
+    /** Writes what {@link ClosingCorrections} needs to the summary. */
+    private void reportClosedSlot() {
+        long epochSlot = horizon.toEpochSlot(0);
+        boolean measured = hasEdges(0) && !signal.round().isRepublished(epochSlot);
+        link.setOutgoingHeader(Summary.Header.CLOSED_FEEDER_COUNT, 1);
+        link.setOutgoingHeader(Summary.Header.CLOSED_CURVE_HASH, measured ? curves.hashSlot(epochSlot) : 0);
+        link.setOutgoingHeader(Summary.Header.CLOSED_IMPORT_WH, getNetWh(0));
+        link.setOutgoingHeader(
+                Summary.Header.CLOSED_SUPPLY_AMOUNT, measured ? getPayment(0).computeTotal(getNetWh(0)) : 0);
     }
 
     private List<BitSet> listSlotSets() {

@@ -26,6 +26,11 @@ record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, 
         return curves.getEndWh(epochSlot, WHOLE_SHARE, tranche, direction) - toTreeImportWh(0);
     }
 
+    /** Returns the feeder's net import at which the tree reaches {@code edge}. */
+    long getPositionWh(int edge) {
+        return getEndWh(curves.getFirstTranche(epochSlot) + edge, Direction.IMPORT);
+    }
+
     /** Returns the energy that the whole curve offers from {@code netWh} in {@code direction} at a cost of at most {@code maxCost}. */
     long computeDepthWh(long netWh, Direction direction, long maxCost) {
         int sign = direction.getSign();
@@ -44,26 +49,16 @@ record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, 
         return curves.computeCost(epochSlot, WHOLE_SHARE, toTreeImportWh(netWh), toTreeImportWh(netWh + importWh));
     }
 
-    /** Returns by how much the payment falls when {@code next} replaces this. Transfers cancel out over the tree. */
-    long computeReduction(SupplierPayment next, long netWh) {
-        long transferWh = next.getTransferredWh() - getTransferredWh();
-        return computeTotal(netWh) - next.computeTotal(netWh) - transferWh * curves.getPrice(findTranche());
-    }
-
-    private long computeTotal(long netWh) {
+    /** Returns the feeder's part at {@code netWh}: its share of the cost up to the announced tranche, and the rest at the margin. */
+    long computeTotal(long netWh) {
         int tranche = findTranche();
-        long loadWh = reportedWh - getTransferredWh();
         long loadInTrancheWh = IntegerMath.clamp(
-                loadWh,
+                reportedWh,
                 curves.getLowerEdgeWh(epochSlot, signal.share(), tranche),
                 curves.getUpperEdgeWh(epochSlot, signal.share(), tranche));
         return curves.computeCost(epochSlot, signal.share(), 0, loadInTrancheWh)
-                + (loadWh - loadInTrancheWh) * curves.getPrice(tranche)
+                + (reportedWh - loadInTrancheWh) * curves.getPrice(tranche)
                 + computeAmount(reportedWh, netWh - reportedWh);
-    }
-
-    private long getTransferredWh() {
-        return signal.transferredWh().get(epochSlot);
     }
 
     private long toTreeImportWh(long netWh) {

@@ -26,6 +26,7 @@
  * <p>That round is a <i>repairing</i> one: it serves no demand for depth, so that all transfers can be committed. One also follows
  * relief, which moves two loads apart at one price, and any repairing round that may have left a load beyond the tranche.
  *
- * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread.
+ * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread. Each round corrects
+ * the payment for what the feeders have traded at the same time, and the root does so once more when the slot has closed.
  */
 package org.gridmarket.core.supply;

@@ -171,6 +171,17 @@ class SliceValueTest {
     }
 
     @Test
+    void releaseWithACappedRefundLeavesNoCheaperTrancheToTheNextFill() {
+        buildSuppliedTree(1, 8000);
+        grid.place("a", buy(2000));
+        grid.place("c", buy(4500));
+        grid.runPriceRounds();
+        grid.cancel("a");
+
+        assertThat(grid.place("b", buy(500)).sumAmounts()).isEqualTo(500L * HIGH_PRICE);
+    }
+
+    @Test
     void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildTree(1);
         grid.publishSupply(
@@ -212,6 +223,20 @@ class SliceValueTest {
     }
 
     @Test
+    void republishedTrancheThatACutOffFeederHasReportedAsUsedIsNotSold() {
+        buildTree(4);
+        grid.place("a", buy(5000));
+        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.advanceTo(grid.getMarketMillis() + 5 * TestGrid.MINUTE_MILLIS);
+        grid.getNetwork().isolateMarket("left");
+        publishSupply(8000);
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+        assertThat(grid.getQuote("right").slots().get(1).price()).isEqualTo(HIGH_PRICE);
+    }
+
+    @Test
     @ExpectedFailure("the supply point cannot measure the load of a feeder that is cut off")
     void republishedTrancheThatACutOffFeederHasUsedIsNotSold() {
         buildTree(4);
@@ -225,7 +250,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure("no balancing round follows a slot's last tick")
     void supplierGetsTheMeritOrderCostIfTwoFeedersCrossAnEdgeInTheLastTick() {
         buildSuppliedTree(4, 2000);
         grid.advanceTo(toSlotMillis(1) - 36_000);
@@ -234,13 +258,56 @@ class SliceValueTest {
         grid.advanceTo(toSlotMillis(1));
 
         assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        assertThat(sumSettlement().supplySpread()).isZero();
+        assertThat(grid.getSettledRows().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus))
+                .isEqualTo(sumSettlement())
+                .isEqualTo(grid.getMarket("gsp").money());
+        grid.finishAudit();
     }
 
     @Test
-    @ExpectedFailure("a fill in the running slot does not wait for depth")
+    void supplierGetsTheMeritOrderCostOnceAPartitionThatOutlastsTheSlotHasHealed() {
+        buildSuppliedTree(4, 2000);
+        grid.getNetwork().isolateMarket("substation");
+        grid.runPriceRounds();
+        grid.place("a", buy(800).withSlots(0, 0));
+        grid.place("c", buy(800).withSlots(0, 0));
+        grid.advanceTo(toSlotMillis(1));
+        grid.getShard("gsp").restart();
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(grid.getMarket("gsp").finalBeforeMillis()).isEqualTo(toSlotMillis(1));
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("no round measures the import on a curve that has been replaced")
+    void supplierGetsTheMeritOrderCostIfTwoFeedersCrossAnEdgeJustBeforeARepublication() {
+        buildSuppliedTree(4, 2000);
+        grid.place("a", buy(700));
+        grid.place("c", buy(700));
+        publishSupply(8000);
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 400L * HIGH_PRICE);
+    }
+
+    @Test
     void fillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildSuppliedTree(1, 8000);
         grid.place("a", buy(3500).withSlots(0, 0));
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure("a wait for depth would lose energy, and a feeder cannot know at once what the others have sold")
+    void fullPowerFillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
+        buildSuppliedTree(1, 8000);
+        grid.place("a", buy(3500).withPower(7000).withSlots(0, 0));
         grid.runPriceRounds();
 
         assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);

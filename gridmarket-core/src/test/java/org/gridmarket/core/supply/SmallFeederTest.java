@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -13,8 +14,11 @@ import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +82,26 @@ class SmallFeederTest {
         grid.runTicks(TIMEOUT_TICK_COUNT);
         assertThat(grid.sumEnergyWh("a")).isZero();
         assertThat(sumAmounts("a")).isBetween(0L, ROUNDING_WH * HIGH_PRICE);
+    }
+
+    @Test
+    void releaseThatWaitsForHeadroomTakesNoDepth() {
+        buildTree(1, 10_000, 1000);
+        grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0, 7000));
+        grid.place("ev", buy(3500));
+        grid.runPriceRounds();
+        grid.place("a", sell(7500).withPower(15_000));
+        grid.runPriceRounds();
+        grid.place("c", buy(4000));
+        grid.runPriceRounds();
+        grid.cancel("ev");
+        grid.runPriceRounds();
+
+        for (int tick = 0; tick < TIMEOUT_TICK_COUNT; tick++) {
+            grid.runTicks(1);
+            assertThat(grid.getShard("gsp").getEngine().getIdleUntilMillis()).isGreaterThan(grid.getMarketMillis());
+        }
+        assertThat(grid.getLastEvent("ev").pendingReleaseWh()).isEqualTo(3500);
     }
 
     @ParameterizedTest
