@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -25,11 +27,13 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +52,8 @@ class MoneyPropertiesTest {
     /** 0.1p, the most that a release loses to avoid a wait. */
     private static final long MAX_RELEASE_LOSS = 100_000;
 
+    private static final int DEPTH_TIMEOUT_MILLIS = 3000;
+
     private static final List<String> PARENT_IDS = List.of("gsp", "north", "south");
 
     private final List<Command> placements = new ArrayList<>();
@@ -56,6 +62,7 @@ class MoneyPropertiesTest {
     private SupplyModel supply;
     private int feederCount;
     private int minFeederWatts;
+    private long reliefFillCount;
 
     private record Total(long energyWh, long amount, int changeCount) {
         Total plus(Total other) {
@@ -76,6 +83,7 @@ class MoneyPropertiesTest {
             List<Total> oldTotals = sumSlots();
             List<Money> oldAccounts =
                     IntStream.range(0, SLOT_COUNT).mapToObj(this::sumSettlement).toList();
+            int firstEventIndex = grid.getEvents().size();
             changeGrid();
             for (int step = 0; step < 25; step++) {
                 runStep();
@@ -99,10 +107,105 @@ class MoneyPropertiesTest {
                         .as("homes, without release margins, in epoch %d, slot %d", epoch, slot)
                         .isGreaterThanOrEqualTo(cost - computeRounding() - reliefRounding);
                 checkRoundTrips(slot);
+                reliefFillCount +=
+                        createSlotTrades(slot, firstEventIndex, before.energyWh).countReliefFills();
             }
         }
+        checkLastTickOfSlot();
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    /** Several homes trade in the running slot, which closes before the next tick. */
+    private void checkLastTickOfSlot() {
+        long oldImportWh = sumChanges(0, event -> true).energyWh;
+        long oldPayment = sumSettlement(0).paidToSupply().longValueExact();
+        Side side = chooseSide(0);
+        for (int index = 0; index < 6; index++) {
+            TestOrder order = TestOrder.of(side, 300).withSlots(0, 0);
+            grid.submit(chooseElement(grid.listDeviceIds()), Action.PLACE, "last-" + index, order, Command.NO_QUOTE);
+        }
+        grid.advanceTo(toSlotMillis(1));
+
+        assertThat(sumSettlement(0).paidToSupply().longValueExact() - oldPayment)
+                .as("supplier in the last tick")
+                .isCloseTo(
+                        supply.computeCost(oldImportWh, sumChanges(0, event -> true).energyWh),
+                        within(computeRounding()));
+    }
+
+    private SlotTrades createSlotTrades(int slot, int firstEventIndex, long oldImportWh) {
+        return new SlotTrades(grid.getEvents(), firstEventIndex, slot, supply, oldImportWh, 2L * feederCount);
+    }
+
+    /** One command at a time sets off rationing, relief and the releases of other homes. Each home trades on one side. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyHomeTradesAtAMeritOrderOrAReliefPriceUnderCongestion(long seed) {
+        buildGrid(seed, 4000);
+        for (int step = 0; step < 16; step++) {
+            if (step % 4 == 0) {
+                changeGrid();
+                runUntilTradingEnds();
+            }
+            int firstEventIndex = grid.getEvents().size();
+            long oldImportWh = sumChanges(1, event -> true).energyWh;
+            long oldPayment = sumSettlement(1).paidToSupply().longValueExact();
+            placeOrCancelOrder();
+            grid.runTicks(DEPTH_TIMEOUT_MILLIS / MarketShard.TICK_MILLIS - 1);
+            // Within one shard a round takes one tick, so no wait for depth may time out.
+            int timeoutEventIndex =
+                    grid.getShards().size() > 1 ? grid.getEvents().size() : Integer.MAX_VALUE;
+            runUntilTradingEnds();
+
+            assertThat(sumSettlement(1).paidToSupply().longValueExact() - oldPayment)
+                    .as("supplier in step %d", step)
+                    .isCloseTo(
+                            supply.computeCost(oldImportWh, sumChanges(1, event -> true).energyWh),
+                            within(computeRounding()));
+            SlotTrades trades = createSlotTrades(1, firstEventIndex, oldImportWh);
+            reliefFillCount += trades.countReliefFills();
+            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step);
+        }
+        grid.finishAudit();
+    }
+
+    /** Until the next round, an opposite trade on the same feeder can gain the spread that another has paid. */
+    private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step) {
+        Map<String, Long> spreadsByFeederId = new HashMap<>();
+        amountsByDeviceId.forEach((deviceId, amounts) ->
+                spreadsByFeederId.merge(grid.getLastEvent(deviceId).feederId(), amounts.spread(), Long::sum));
+        amountsByDeviceId.forEach((deviceId, amounts) -> {
+            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId()) - amounts.spread();
+            assertThat(amounts.actual())
+                    .as("'%s' in step %d", deviceId, step)
+                    .isBetween(
+                            amounts.lowest() - computeRounding() - maxGain,
+                            amounts.highest() + computeRounding() + MAX_RELEASE_LOSS + amounts.spread());
+        });
+    }
+
+    private void placeOrCancelOrder() {
+        String deviceId = chooseElement(grid.listDeviceIds());
+        if (grid.getDevice(deviceId).orders().isEmpty()) {
+            TestOrder order = createOrder(deviceId.endsWith("0") ? Side.SELL : Side.BUY, 1)
+                    .withSlots(1, 1);
+            grid.submit(deviceId, Action.PLACE, "order-" + grid.getEvents().size(), order, Command.NO_QUOTE);
+        } else {
+            grid.submit(deviceId, Action.CANCEL, grid.getLastEvent(deviceId).orderId(), null, Command.NO_QUOTE);
+        }
+    }
+
+    @Test
+    void congestedWorkloadsTradeRelief() {
+        assertThat(List.<ObjLongConsumer<MoneyPropertiesTest>>of(
+                        MoneyPropertiesTest::supplierGetsTheCostAndNoHomesGainUnderCongestion,
+                        MoneyPropertiesTest::everyHomeTradesAtAMeritOrderOrAReliefPriceUnderCongestion))
+                .allMatch(property -> LongStream.range(0, 20).anyMatch(seed -> {
+                    MoneyPropertiesTest test = new MoneyPropertiesTest();
+                    property.accept(test, seed);
+                    return test.reliefFillCount > 0;
+                }));
     }
 
     private void checkRoundTrips(int slot) {
@@ -121,6 +224,7 @@ class MoneyPropertiesTest {
         Map<String, Long> paidAmountsByDeviceId = new HashMap<>();
         for (int step = 0; step < 12; step++) {
             long oldImportWh = sumChanges(1, event -> true).energyWh;
+            long oldPayment = sumSettlement(1).paidToSupply().longValueExact();
             changeGrid();
             String deviceId = chooseElement(grid.listDeviceIds());
             Predicate<RecordedEvent> isOwnEvent = event -> event.deviceId().equals(deviceId);
@@ -133,6 +237,7 @@ class MoneyPropertiesTest {
                 TestOrder order = TestOrder.of(chooseSide(1), random.nextInt(100, 3500));
                 grid.submit(deviceId, Action.PLACE, "order-" + step, order, Command.NO_QUOTE);
             }
+            boolean filledAtCommand = grid.getLastEvent(deviceId).status() == OrderStatus.FILLED;
             runUntilTradingEnds();
 
             Total after = sumChanges(1, isOwnEvent);
@@ -142,11 +247,10 @@ class MoneyPropertiesTest {
                 paidAmountsByDeviceId.put(deviceId, after.amount - before.amount);
             }
             assertThat(after.energyWh == 0).as("step %d", step).isEqualTo(cancelling);
-            // An order that is wider than its slice at its minimum power cannot fill in parts.
-            boolean divisible = grid.getDevice(deviceId).device().minPowerWatts() == 0;
-            long maxExcess = cancelling
-                    ? MAX_RELEASE_LOSS
-                    : divisible ? MAX_COMMAND_SPREAD : Math.abs(after.energyWh) * supply.computePriceRange();
+            assertThat(sumSettlement(1).paidToSupply().longValueExact() - oldPayment)
+                    .as("supplier in step %d", step)
+                    .isCloseTo(cost, within(computeRounding()));
+            long maxExcess = cancelling ? MAX_RELEASE_LOSS : filledAtCommand ? MAX_COMMAND_SPREAD : 0;
             assertThat(after.amount - before.amount - expectedAmount)
                     .as("step %d, cancelling %s", step, cancelling)
                     .isBetween(-computeRounding(), computeRounding() + maxExcess);

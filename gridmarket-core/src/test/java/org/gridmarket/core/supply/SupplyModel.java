@@ -24,6 +24,11 @@ record SupplyModel(List<Tranche> tranches, long baseWatts) {
         return computeTotalCost(toWh) - computeTotalCost(fromWh);
     }
 
+    /** Returns the price of the Wh that follows {@code importWh}. */
+    long findPrice(long importWh) {
+        return computeCost(importWh, importWh + 1);
+    }
+
     private long computeTotalCost(long importWh) {
         long remainingWatts = baseWatts + 2 * importWh;
         long cost = 0;
