@@ -87,21 +87,20 @@ class SmallFeederTest {
     @Test
     void releaseThatWaitsForHeadroomTakesNoDepth() {
         buildTree(1, 10_000, 1000);
-        grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0, 7000));
-        grid.place("ev", buy(3500));
+        grid.enrolDevice(new Device("battery", "home", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.place("battery", sell(3500));
         grid.runPriceRounds();
-        grid.place("a", sell(7500).withPower(15_000));
+        grid.place("a", buy(7500).withPower(15_000));
         grid.runPriceRounds();
-        grid.place("c", buy(4000));
+        grid.place("c", sell(4000));
         grid.runPriceRounds();
-        grid.cancel("ev");
-        grid.runPriceRounds();
+        grid.cancel("battery");
 
-        for (int tick = 0; tick < TIMEOUT_TICK_COUNT; tick++) {
+        for (int tick = 0; tick < 3 * TIMEOUT_TICK_COUNT; tick++) {
             grid.runTicks(1);
-            assertThat(grid.getShard("gsp").getEngine().getIdleUntilMillis()).isGreaterThan(grid.getMarketMillis());
+            assertThat(grid.getQuote("large").slots().get(1).price()).isEqualTo(MIDDLE_PRICE);
         }
-        assertThat(grid.getLastEvent("ev").pendingReleaseWh()).isEqualTo(3500);
+        assertThat(grid.getLastEvent("battery").pendingReleaseWh()).isEqualTo(3500);
     }
 
     @ParameterizedTest
