@@ -8,12 +8,17 @@ import org.gridmarket.core.state.Codec;
  *
  * @param depth the depth of the market whose limit binds, which runs the round
  * @param lots the most to execute in a request, and what was executed in a response
+ * @param exact whether the round searches its only row for orders whose powers match; see {@link ReliefSelection}
  */
-public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
+public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots, boolean exact) {
     public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
 
+    public ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
+        this(sequence, step, depth, lots, false);
+    }
+
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
-        return new ReliefCall(sequence, newStep, depth, newLots);
+        return new ReliefCall(sequence, newStep, depth, newLots, exact);
     }
 
     /** Returns this request's lots with the totals of {@code responseLots}. */
@@ -26,6 +31,7 @@ public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefL
                 codec.transfer(sequence),
                 ReliefStep.values()[codec.transfer(step.ordinal())],
                 codec.transfer(depth),
-                ReliefLot.transferLots(codec, lots));
+                ReliefLot.transferLots(codec, lots),
+                codec.getVersion() > 2 && codec.transfer(exact));
     }
 }

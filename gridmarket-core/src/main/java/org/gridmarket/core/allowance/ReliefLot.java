@@ -9,7 +9,7 @@ import org.gridmarket.core.state.Codec;
  * A power of relief in one congested row. A request has at most one lot for each row.
  *
  * @param rowId see {@link org.gridmarket.core.time.Horizon#toRowId}
- * @param cost the price of both sides, negated in an export row
+ * @param cost the price of both sides, negated in an export row; for one order's lot, its ask or its bid
  * @param energyPrice the energy price at the congested market when it created the lot
  * @param priority for one order's lot, its rank or its negated ask
  * @param minWatts for one order's lot, the least part that the order can take
@@ -40,8 +40,8 @@ public record ReliefLot(
     }
 
     /** Returns one order's part of this lot. */
-    public ReliefLot createPart(long partWatts, int partPriority, int partMinWatts) {
-        return new ReliefLot(rowId, cost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond);
+    public ReliefLot createPart(int limitCost, long partWatts, int partPriority, int partMinWatts) {
+        return new ReliefLot(rowId, limitCost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond);
     }
 
     /** Returns the total power of {@code rowId} in {@code lots}. */

@@ -19,7 +19,11 @@ final class ReliefReservations {
     private static final int RETRY_WINDOW_MILLIS = 2000;
 
     /** It names the order by its id, because a command for any home can move the orders to other rows. */
-    record Reservation(int device, String orderId, long rowId, long watts, boolean locked) {}
+    record Reservation(int device, String orderId, long rowId, long watts, boolean locked) {
+        Reservation withWatts(long newWatts) {
+            return new Reservation(device, orderId, rowId, newWatts, locked);
+        }
+    }
 
     private final Book book;
     private final BitSet lockedHomes;

@@ -15,6 +15,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
+import org.gridmarket.core.allowance.ReliefSelection;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.book.ReliefReservations.Reservation;
 import org.gridmarket.core.order.Command;
@@ -118,6 +119,9 @@ final class ReliefTrader implements ReliefExecutor {
                 hasTraded = false;
             }
         }
+        if (execution.listsCandidates) {
+            execution.selectCandidates();
+        }
         if (request.step().isReserving() || request.step().isTrading()) {
             reservations.setReservations(execution.selling, execution.newReservations);
         }
@@ -131,6 +135,8 @@ final class ReliefTrader implements ReliefExecutor {
         private final boolean local;
 
         private final boolean selling;
+        /** Whether each order may reserve all of the step's only lot, until {@link #selectCandidates}. */
+        private final boolean listsCandidates;
         /** A step that reserves takes one order of each device, because they share its rating. */
         private final IntOpenHashSet countedDevices = new IntOpenHashSet();
 
@@ -145,6 +151,7 @@ final class ReliefTrader implements ReliefExecutor {
             this.request = request;
             local = request.depth() == boundary.getDepth();
             selling = request.step().isSellerStep();
+            listsCandidates = request.exact() && request.step().isReserving();
             lots =
                     ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))))
                             .stream()
@@ -287,7 +294,7 @@ final class ReliefTrader implements ReliefExecutor {
                 int minWatts = matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row));
                 if (watts >= minWatts
                         && (selling || trading || computeBuyerCost(order, lot) == computeFundingCost(lot))) {
-                    remainingWatts[index] -= watts;
+                    remainingWatts[index] -= listsCandidates ? 0 : watts;
                     remainingWh -= quoter.computeAddedWh(row, watts);
                     freeFillCount--;
                     if (trading) {
@@ -318,8 +325,20 @@ final class ReliefTrader implements ReliefExecutor {
                     lot.rowId(),
                     watts,
                     request.step().isLocking()));
-            int priority = selling ? -quoter.getAskCost(order, getRow(lot)) : ranker.computeRank(order);
-            reservedLots.add(lot.createPart(watts, priority, minWatts));
+            int limitCost = selling ? quoter.getAskCost(order, getRow(lot)) : orders.getMaxCost(order);
+            reservedLots.add(
+                    lot.createPart(limitCost, watts, selling ? -limitCost : ranker.computeRank(order), minWatts));
+        }
+
+        void selectCandidates() {
+            long[] watts = ReliefSelection.selectWatts(
+                    request.step(), reservedLots, Arrays.stream(remainingWatts).sum());
+            for (int index = 0; index < watts.length; index++) {
+                reservedLots.set(index, reservedLots.get(index).withWatts(watts[index]));
+                newReservations.set(index, newReservations.get(index).withWatts(watts[index]));
+            }
+            reservedLots.removeIf(lot -> lot.watts() == 0);
+            newReservations.removeIf(reservation -> reservation.watts() == 0);
         }
 
         private void fillOrder(int order, ReliefLot lot, long watts) {

@@ -32,7 +32,8 @@ final class ReliefParticipant {
         Link link = child.getLink();
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
-                .withCall(new ReliefCall(sequence, request.step(), request.depth(), addLinkMargin(request))));
+                .withCall(new ReliefCall(
+                        sequence, request.step(), request.depth(), addLinkMargin(request), request.exact())));
         link.flushRelief(network);
         requested = true;
     }
@@ -74,7 +75,8 @@ final class ReliefParticipant {
         return (selling ? askLots : bidLots)
                 .stream()
                         .filter(part -> part.rowId() == lot.rowId())
-                        .map(part -> new ReliefShare(child, part.watts(), part.priority(), part.minWatts()));
+                        .map(part ->
+                                new ReliefShare(child, part.watts(), part.priority(), part.minWatts(), part.cost()));
     }
 
     Stream<ReliefLot> streamReservedLots() {

@@ -192,7 +192,7 @@ final class ReliefRouter implements ReliefExecutor {
             // A quote shows no minimum power and no rank at a given cost, so any child may have the best orders.
             shares.forEach(share -> wattsByChild.put(share.child(), maxWatts));
         } else {
-            ReliefShare.allocateWatts(shares, maxWatts)
+            ReliefShare.selectShares(request, lot.withWatts(maxWatts), shares)
                     .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
         }
         wattsByChild.forEach((child, watts) -> lotsByChildId
@@ -246,8 +246,9 @@ final class ReliefRouter implements ReliefExecutor {
     private Stream<ReliefLot> mergeReservations(ReliefCall request, ReliefLot lot) {
         int row = horizon.findTradingRow(lot.rowId());
         List<ReliefShare> shares = listReservedShares(lot, request.step().isSellerStep());
-        return ReliefShare.allocateWatts(shares, row < 0 ? 0 : computeMaxWatts(request, lot, row)).stream()
-                .map(share -> lot.createPart(share.maxWatts(), (int) share.priority(), share.minWatts()));
+        long maxWatts = row < 0 ? 0 : computeMaxWatts(request, lot, row);
+        return ReliefShare.selectShares(request, lot.withWatts(maxWatts), shares).stream()
+                .map(share -> share.toPart(lot));
     }
 
     /** A child reports no negative floor that nobody needs, so its flow in the congested row stands in for that. */

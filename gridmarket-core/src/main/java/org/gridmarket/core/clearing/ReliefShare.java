@@ -3,23 +3,53 @@ package org.gridmarket.core.clearing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gridmarket.core.allowance.ReliefCall;
+import org.gridmarket.core.allowance.ReliefLot;
+import org.gridmarket.core.allowance.ReliefSelection;
+import org.gridmarket.core.allowance.ReliefStep;
 
 /** The most that one child, or one order below it, can take of a relief lot. Higher priorities take first. */
-record ReliefShare(Child child, long maxWatts, long priority, int minWatts) {
+record ReliefShare(Child child, long maxWatts, long priority, int minWatts, int limitCost) {
     ReliefShare(Child child, long maxWatts, long priority) {
-        this(child, maxWatts, priority, 0);
+        this(child, maxWatts, priority, 0, 0);
+    }
+
+    ReliefLot toPart(ReliefLot lot) {
+        return lot.createPart(limitCost, maxWatts, (int) priority, minWatts);
+    }
+
+    private ReliefShare withWatts(long watts) {
+        return new ReliefShare(child, watts, priority, minWatts, limitCost);
+    }
+
+    /** Returns the sorted {@code shares} that take part in the step of {@code request} for {@code lot}, with their powers. */
+    static List<ReliefShare> selectShares(ReliefCall request, ReliefLot lot, List<ReliefShare> shares) {
+        ReliefStep step = request.step();
+        if (!request.exact() || !step.isReserving()) {
+            return allocateWatts(shares, lot.watts());
+        }
+        List<ReliefShare> eligibleShares = shares.stream()
+                .filter(share -> step.isSellerStep() ? share.limitCost <= lot.cost() : share.limitCost >= lot.cost())
+                .toList();
+        long[] watts = ReliefSelection.selectWatts(
+                step, eligibleShares.stream().map(share -> share.toPart(lot)).toList(), lot.watts());
+        return IntStream.range(0, watts.length)
+                .filter(index -> watts[index] > 0)
+                .mapToObj(index -> eligibleShares.get(index).withWatts(watts[index]))
+                .toList();
     }
 
     /** Divides up to {@code totalWatts} between the sorted {@code shares}, and skips each one whose minimum does not fit. */
-    static List<ReliefShare> allocateWatts(List<ReliefShare> shares, long totalWatts) {
+    private static List<ReliefShare> allocateWatts(List<ReliefShare> shares, long totalWatts) {
         List<ReliefShare> allocatedShares = new ArrayList<>();
         long remainingWatts = totalWatts;
         for (ReliefShare share : shares) {
             long watts = Math.min(remainingWatts, share.maxWatts);
             if (watts > 0 && watts >= share.minWatts) {
                 remainingWatts -= watts;
-                allocatedShares.add(new ReliefShare(share.child, watts, share.priority, share.minWatts));
+                allocatedShares.add(share.withWatts(watts));
             }
         }
         return allocatedShares;

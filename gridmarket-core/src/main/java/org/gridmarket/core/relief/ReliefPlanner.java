@@ -9,7 +9,8 @@ import org.gridmarket.core.state.Codec;
 
 /**
  * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
- * powers leave no such row, the round lists the offers again, for a lower power or with one more price band.
+ * powers leave no such row, the round lists the offers again, for a lower power or with one more price band. If that fails
+ * too, a {@link MatchSearch} follows.
  */
 final class ReliefPlanner {
     private static final int MAX_ASK_COUNT = 8;
@@ -22,6 +23,8 @@ final class ReliefPlanner {
     private List<ReliefLot> pricedLots = List.of();
     private List<ReliefLot> bidLots = List.of();
 
+    private final MatchSearch search = new MatchSearch();
+
     private int askCount;
     private int bandCount;
     private int lockCount;
@@ -30,6 +33,7 @@ final class ReliefPlanner {
     ReliefCall startRound(int depth, List<ReliefLot> lots) {
         askCount = 0;
         bandCount = 1;
+        search.startRound(lots);
         return createAsk(depth, lots);
     }
 
@@ -42,9 +46,18 @@ final class ReliefPlanner {
 
     /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
     ReliefCall planNextStep(ReliefCall request, List<ReliefLot> reservedLots) {
+        if (request.exact() && !request.step().isLocking()) {
+            lockCount = 0;
+            return request.step() == ReliefStep.ASK
+                    ? search.planBid(request, reservedLots)
+                    : search.planLock(request, reservedLots);
+        }
         List<ReliefLot> lots = request.sumResponses(reservedLots);
         return switch (request.step()) {
             case ASK -> {
+                if (lots.isEmpty() && askCount == 1) {
+                    yield request.withLots(ReliefStep.SELL, lots);
+                }
                 offeredLots = lots;
                 pricedLots =
                         lots.stream().map(lot -> priceLot(lot, reservedLots)).toList();
@@ -91,10 +104,11 @@ final class ReliefPlanner {
         if (matchedLots.size() < lockedLots.size() && lockCount < MAX_LOCK_COUNT) {
             return request.withLots(ReliefStep.LOCK_ASK, lockedLots);
         }
-        List<ReliefLot> retriedLots = matchedLots.isEmpty() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
-        return retriedLots.isEmpty()
-                ? request.withLots(ReliefStep.SELL, matchedLots)
-                : createAsk(request.depth(), retriedLots);
+        if (!matchedLots.isEmpty()) {
+            return request.withLots(ReliefStep.SELL, matchedLots);
+        }
+        List<ReliefLot> retriedLots = !request.exact() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
+        return retriedLots.isEmpty() ? search.planNextRow(request) : createAsk(request.depth(), retriedLots);
     }
 
     /** Returns the rows whose bids are below the offers' minimum or, with one more band, the rows that have dearer offers. */
@@ -124,5 +138,6 @@ final class ReliefPlanner {
         askCount = codec.transfer(askCount);
         bandCount = codec.transfer(bandCount);
         lockCount = codec.transfer(lockCount);
+        search.transfer(codec);
     }
 }

@@ -347,6 +347,46 @@ class ReliefTest {
                 .containsOnly(2000L);
     }
 
+    /** The small orders are the cheapest offers or the best bids, and fit into no total of the fixed powers. */
+    @ParameterizedTest
+    @CsvSource({"left, SELL, 1", "left, BUY, 1", "gsp, SELL, 1", "gsp, BUY, 1", "gsp, SELL, 100", "gsp, BUY, 100"})
+    void smallOrdersDoNotBlockFixedPowersThatMatch(String bindingId, Side side, int orderCount) {
+        TestGrid grid = describeTree(bindingId, 4).build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        for (int index = 0; index < orderCount; index++) {
+            grid.enrolDevice(TestGrid.createDevice("small-" + index, index % 2 == 0 ? "left" : "right"));
+            grid.place(
+                    "small-" + index,
+                    side == Side.BUY ? buy(5).withLevel(ServiceLevel.GOLD) : sell(1).withLimitPrice(ASK_PRICE));
+        }
+
+        placeFixedPower(grid, "buyer", Side.BUY, 7000, 9000);
+        placeFixedPower(grid, "seller", Side.SELL, 7000, 5000);
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumAmounts(grid, "buyer"), -sumAmounts(grid, "seller")))
+                .containsOnly(3500L * (ENERGY_PRICE + 5000));
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "gsp"})
+    void unusableOfferDoesNotBlockItsDeviceInAnotherSlot(String bindingId) {
+        TestGrid grid = describeTree(bindingId, 4).addDevices("left", "e").build();
+        grid.place("a", buy(10_000).withSlots(1, 2));
+        grid.runPriceRounds();
+        placeFixedPower(grid, "fixed", Side.BUY, 7000, 9000);
+        placeInSlot(grid, "b", buy(1500), 2);
+
+        placeInSlot(grid, "e", sell(500).withLimitPrice(ASK_PRICE), 1);
+        placeInSlot(grid, "e", sell(1500).withLimitPrice(2 * ASK_PRICE), 2);
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "b")).isEqualTo(1500);
+        grid.finishAudit();
+    }
+
     @Test
     void offerBelowTheBuyersMinimumJoinsADearerOne() {
         TestGrid grid = describeTree("substation", 4).build();

@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a command is still deferred after the faults have healed")
     void reliefLockEnds() {
         new FaultSimulation(18_780, Profile.STANDARD).runSteps();
     }

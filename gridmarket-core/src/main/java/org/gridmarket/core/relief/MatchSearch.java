@@ -1,0 +1,78 @@
+package org.gridmarket.core.relief;
+
+import java.util.Comparator;
+import java.util.List;
+import org.gridmarket.core.allowance.ReliefCall;
+import org.gridmarket.core.allowance.ReliefLot;
+import org.gridmarket.core.allowance.ReliefSelection;
+import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * Plans the {@linkplain ReliefCall#exact exact} steps of a round whose best orders do not match. It lists the offers and bids of one
+ * row at a time, so that no order is withheld for another row, and finds the lowest price at which some of them do.
+ */
+final class MatchSearch {
+    /** The next round continues with the other rows. */
+    private static final int MAX_ROWS_PER_ROUND = 16;
+
+    /** The excess and the highest bid of the row that is being searched, and of those that follow. */
+    private List<ReliefLot> remainingLots = List.of();
+
+    private List<ReliefLot> offers = List.of();
+    private long lastRowId;
+
+    void startRound(List<ReliefLot> lots) {
+        remainingLots = lots.stream()
+                .sorted(Comparator.comparing(lot -> lot.rowId() <= lastRowId))
+                .limit(MAX_ROWS_PER_ROUND)
+                .toList();
+    }
+
+    /** Returns the first step for the next row or, if there is none, the sale of nothing. {@code request} has found no match. */
+    ReliefCall planNextRow(ReliefCall request) {
+        remainingLots = remainingLots.stream().skip(request.exact() ? 1 : 0).toList();
+        offers = List.of();
+        if (remainingLots.isEmpty()) {
+            return request.withLots(ReliefStep.SELL, List.of());
+        }
+        lastRowId = remainingLots.get(0).rowId();
+        return new ReliefCall(0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true);
+    }
+
+    /** Returns the step that lists the bids for the cheapest of {@code sortedOffers}. */
+    ReliefCall planBid(ReliefCall request, List<ReliefLot> sortedOffers) {
+        offers = sortedOffers;
+        if (offers.isEmpty()) {
+            return planNextRow(request);
+        }
+        ReliefLot offered = request.sumResponses(offers).get(0);
+        long watts = Math.min(offered.watts(), request.lots().get(0).watts());
+        return request.withLots(
+                ReliefStep.BID, List.of(offered.withCost(offers.get(0).cost()).withWatts(watts)));
+    }
+
+    ReliefCall planLock(ReliefCall request, List<ReliefLot> bids) {
+        ReliefLot lot = request.lots().get(0);
+        for (int cost : offers.stream().mapToInt(ReliefLot::cost).distinct().toArray()) {
+            List<ReliefLot> eligibleBids =
+                    bids.stream().filter(bid -> bid.cost() >= cost).toList();
+            if (eligibleBids.isEmpty()) {
+                break;
+            }
+            long watts = ReliefSelection.findMatchingWatts(
+                    offers.stream().filter(offer -> offer.cost() <= cost).toList(), eligibleBids, lot.watts());
+            if (watts > 0) {
+                return request.withLots(
+                        ReliefStep.LOCK_ASK, List.of(lot.withCost(cost).withWatts(watts)));
+            }
+        }
+        return planNextRow(request);
+    }
+
+    void transfer(Codec codec) {
+        remainingLots = ReliefLot.transferLots(codec, remainingLots);
+        offers = ReliefLot.transferLots(codec, offers);
+        lastRowId = codec.transfer(lastRowId);
+    }
+}
