@@ -254,8 +254,7 @@ final class ReliefQuoter {
     }
 
     int getRemainingSeconds(int row) {
-        return (int) Math.min(
-                horizon.getSlotSeconds(), horizon.getEndSecond(Horizon.toSlot(row)) - horizon.getTradingSecond());
+        return horizon.getRemainingSeconds(Horizon.toSlot(row));
     }
 
     /** Returns the cost at which {@code order} offers relief in the congested {@code row}. */

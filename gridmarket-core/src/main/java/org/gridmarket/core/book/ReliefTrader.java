@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +157,7 @@ final class ReliefTrader implements ReliefExecutor {
                     ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))))
                             .stream()
                             .map(lot -> selling ? lot.withSaleSecond(getSaleSecond(lot)) : lot)
+                            .sorted(Comparator.comparingInt(lot -> selling ? 0 : lot.cost()))
                             .toList();
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();

@@ -35,6 +35,9 @@ public final class ReliefCoordinator {
     private static final int MAX_ROUNDS_PER_TICK = 16;
     private static final int MIN_RETRY_DELAY_MILLIS = 500;
     private static final int MAX_RETRY_DELAY_MILLIS = 64_000;
+    /** The time for new curves to arrive after a {@link DemandShift}. */
+    private static final int CURVE_DELAY_MILLIS = 1000;
+
     /** How long a market without locks waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
@@ -43,7 +46,7 @@ public final class ReliefCoordinator {
     private final ShardClock clock;
     private final Allocator allocator;
     private final ReliefExecutor executor;
-    private final ReliefPlanner planner = new ReliefPlanner();
+    private final ReliefPlanner planner;
 
     /** The running or latest step. */
     private ReliefCall request = ReliefCall.NONE;
@@ -62,6 +65,10 @@ public final class ReliefCoordinator {
     private long retryMillis;
 
     private int retryDelayMillis;
+
+    /** No own round starts before this real time. */
+    private long curvesDueMillis;
+
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
 
@@ -71,6 +78,7 @@ public final class ReliefCoordinator {
         this.executor = executor;
         horizon = boundary.getHorizon();
         clock = horizon.getClock();
+        planner = new ReliefPlanner(horizon);
     }
 
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
@@ -144,13 +152,16 @@ public final class ReliefCoordinator {
             long inputHash = hashInputs(quotes, oppositeLots) + hashInputs(quotes, sameLots);
             boolean repeated = retryMillis != 0 && inputHash == lastInputHash;
             boolean due = clock.getRealMillis() >= retryMillis;
-            if (hasCrossedQuotes && (due || !repeated) && roundCountInTick < MAX_ROUNDS_PER_TICK) {
+            if (hasCrossedQuotes
+                    && (due || !repeated)
+                    && roundCountInTick < MAX_ROUNDS_PER_TICK
+                    && clock.getRealMillis() >= curvesDueMillis) {
                 lastInputHash = inputHash;
                 retryDelayMillis =
                         repeated ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis) : MIN_RETRY_DELAY_MILLIS;
                 roundCountInTick++;
                 direction = switchesDirection ? direction.getOpposite() : direction;
-                startStep(planner.startRound(boundary.getDepth(), lots));
+                startStep(planner.startRound(boundary.getDepth(), lots, quotes));
             } else {
                 publishQuotes(quotes);
             }
@@ -230,6 +241,7 @@ public final class ReliefCoordinator {
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
                 retryMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
+                curvesDueMillis = planner.hasMovedDemand() ? clock.getRealMillis() + CURVE_DELAY_MILLIS : 0;
                 startStep(request.withLots(ReliefStep.CLOSE, List.of()));
             }
             case RECALL, CLOSE -> {}
@@ -294,6 +306,7 @@ public final class ReliefCoordinator {
         if (codec.getVersion() > 2) {
             planner.transfer(codec);
             retryMillis = codec.transfer(retryMillis);
+            curvesDueMillis = codec.transfer(curvesDueMillis);
         }
     }
 }

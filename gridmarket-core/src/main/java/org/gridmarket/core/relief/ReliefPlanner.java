@@ -6,6 +6,7 @@ import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
@@ -24,13 +25,23 @@ final class ReliefPlanner {
     private List<ReliefLot> bidLots = List.of();
 
     private final MatchSearch search = new MatchSearch();
+    private final DemandShift shift;
 
     private int askCount;
     private int bandCount;
     private int lockCount;
 
+    ReliefPlanner(Horizon horizon) {
+        shift = new DemandShift(horizon);
+    }
+
+    boolean hasMovedDemand() {
+        return shift.hasMovedDemand();
+    }
+
     /** Returns the first step for {@code lots}, which hold each row's excess and highest bid. */
-    ReliefCall startRound(int depth, List<ReliefLot> lots) {
+    ReliefCall startRound(int depth, List<ReliefLot> lots, List<ReliefQuote> quotes) {
+        shift.startRound(quotes);
         askCount = 0;
         bandCount = 1;
         search.startRound(lots);
@@ -61,11 +72,15 @@ final class ReliefPlanner {
                 offeredLots = lots;
                 pricedLots =
                         lots.stream().map(lot -> priceLot(lot, reservedLots)).toList();
-                yield request.withLots(ReliefStep.BID, pricedLots);
+                yield request.withLots(
+                        ReliefStep.BID, shift.isListing() ? ReliefLot.sumParts(pricedLots, lots) : pricedLots);
             }
             case BID -> {
-                bidLots = lots;
-                yield request.withLots(ReliefStep.LOCK_ASK, lots);
+                bidLots = shift.isListing() ? shift.finishListing(pricedLots, offeredLots, lots) : lots;
+                List<ReliefLot> listedLots = shift.startListing(bidLots);
+                yield listedLots.isEmpty()
+                        ? request.withLots(ReliefStep.LOCK_ASK, bidLots)
+                        : request.withLots(ReliefStep.ASK, listedLots);
             }
             case LOCK_ASK -> request.withLots(ReliefStep.LOCK_BID, lots);
             case LOCK_BID -> planSale(request, lots);
@@ -139,5 +154,6 @@ final class ReliefPlanner {
         bandCount = codec.transfer(bandCount);
         lockCount = codec.transfer(lockCount);
         search.transfer(codec);
+        shift.transfer(codec);
     }
 }

@@ -124,6 +124,11 @@ public final class Horizon {
         return Math.max((clock.getMarketMillis() + 999) / 1000, notBeforeSecond);
     }
 
+    /** Returns how much of {@code slot} can still be traded. */
+    public int getRemainingSeconds(int slot) {
+        return (int) Math.min(getSlotSeconds(), getEndSecond(slot) - getTradingSecond());
+    }
+
     /** Returns the first row whose slot ends after the trading second. */
     public int getFirstTradingRow() {
         return Math.min(slotCount, getSlot(getTradingSecond())) * ROWS_PER_SLOT;

@@ -117,6 +117,26 @@ class ReliefTest {
         grid.finishAudit();
     }
 
+    /** Slot 2 has two offers, which together cover the buyer. */
+    @ParameterizedTest
+    @CsvSource({"left, 15000", "left, 20000", "substation, 15000", "gsp, 15000", "gsp, 20000"})
+    void buyerTakesTheCheapestReliefOfItsWindow(String bindingId, int secondAskPrice) {
+        TestGrid grid = describeTree(bindingId, 4)
+                .addDevices("left", "dear", "first", "second")
+                .build();
+        grid.place("a", buy(10_000).withSlots(1, 2));
+        grid.runPriceRounds();
+        placeInSlot(grid, "dear", sell(5000).withLimitPrice(55_000), 1);
+        placeInSlot(grid, "first", sell(2500).withLimitPrice(15_000), 2);
+        placeInSlot(grid, "second", sell(2500).withLimitPrice(secondAskPrice), 2);
+
+        grid.place("b", buy(5000).withSlots(1, 2));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "b")).isEqualTo(2500L * (15_000 + secondAskPrice));
+        grid.finishAudit();
+    }
+
     @Test
     void cheapestOfferBehindTheLimitSellsOnlyTheExcess() {
         TestGrid grid = createCongestedTree(1);
