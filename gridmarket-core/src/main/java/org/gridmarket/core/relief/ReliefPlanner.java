@@ -6,10 +6,12 @@ import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
- * powers leave no such row, the round lists the offers again, for a lower power or with one more price band.
+ * powers leave no such row, the round lists the offers again, for a lower power or with one more price band. If that fails
+ * too, a {@link MatchSearch} follows.
  */
 final class ReliefPlanner {
     private static final int MAX_ASK_COUNT = 8;
@@ -22,14 +24,27 @@ final class ReliefPlanner {
     private List<ReliefLot> pricedLots = List.of();
     private List<ReliefLot> bidLots = List.of();
 
+    private final MatchSearch search = new MatchSearch();
+    private final DemandShift shift;
+
     private int askCount;
     private int bandCount;
     private int lockCount;
 
+    ReliefPlanner(Horizon horizon) {
+        shift = new DemandShift(horizon);
+    }
+
+    boolean hasMovedDemand() {
+        return shift.hasMovedDemand();
+    }
+
     /** Returns the first step for {@code lots}, which hold each row's excess and highest bid. */
-    ReliefCall startRound(int depth, List<ReliefLot> lots) {
+    ReliefCall startRound(int depth, List<ReliefLot> lots, List<ReliefQuote> quotes) {
+        shift.startRound(quotes);
         askCount = 0;
         bandCount = 1;
+        search.startRound(lots);
         return createAsk(depth, lots);
     }
 
@@ -42,17 +57,30 @@ final class ReliefPlanner {
 
     /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
     ReliefCall planNextStep(ReliefCall request, List<ReliefLot> reservedLots) {
+        if (request.exact() && !request.step().isLocking()) {
+            lockCount = 0;
+            return request.step() == ReliefStep.ASK
+                    ? search.planBid(request, reservedLots)
+                    : search.planLock(request, reservedLots);
+        }
         List<ReliefLot> lots = request.sumResponses(reservedLots);
         return switch (request.step()) {
             case ASK -> {
+                if (lots.isEmpty() && askCount == 1) {
+                    yield request.withLots(ReliefStep.SELL, lots);
+                }
                 offeredLots = lots;
                 pricedLots =
                         lots.stream().map(lot -> priceLot(lot, reservedLots)).toList();
-                yield request.withLots(ReliefStep.BID, pricedLots);
+                yield request.withLots(
+                        ReliefStep.BID, shift.isListing() ? ReliefLot.sumParts(pricedLots, lots) : pricedLots);
             }
             case BID -> {
-                bidLots = lots;
-                yield request.withLots(ReliefStep.LOCK_ASK, lots);
+                bidLots = shift.isListing() ? shift.finishListing(pricedLots, offeredLots, lots) : lots;
+                List<ReliefLot> listedLots = shift.startListing(bidLots);
+                yield listedLots.isEmpty()
+                        ? request.withLots(ReliefStep.LOCK_ASK, bidLots)
+                        : request.withLots(ReliefStep.ASK, listedLots);
             }
             case LOCK_ASK -> request.withLots(ReliefStep.LOCK_BID, lots);
             case LOCK_BID -> planSale(request, lots);
@@ -91,10 +119,11 @@ final class ReliefPlanner {
         if (matchedLots.size() < lockedLots.size() && lockCount < MAX_LOCK_COUNT) {
             return request.withLots(ReliefStep.LOCK_ASK, lockedLots);
         }
-        List<ReliefLot> retriedLots = matchedLots.isEmpty() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
-        return retriedLots.isEmpty()
-                ? request.withLots(ReliefStep.SELL, matchedLots)
-                : createAsk(request.depth(), retriedLots);
+        if (!matchedLots.isEmpty()) {
+            return request.withLots(ReliefStep.SELL, matchedLots);
+        }
+        List<ReliefLot> retriedLots = !request.exact() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
+        return retriedLots.isEmpty() ? search.planNextRow(request) : createAsk(request.depth(), retriedLots);
     }
 
     /** Returns the rows whose bids are below the offers' minimum or, with one more band, the rows that have dearer offers. */
@@ -124,5 +153,7 @@ final class ReliefPlanner {
         askCount = codec.transfer(askCount);
         bandCount = codec.transfer(bandCount);
         lockCount = codec.transfer(lockCount);
+        search.transfer(codec);
+        shift.transfer(codec);
     }
 }
