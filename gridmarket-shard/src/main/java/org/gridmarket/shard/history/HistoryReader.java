@@ -149,11 +149,15 @@ public final class HistoryReader implements Closeable {
 
     private void loadWindow(long position, int requiredBytes) throws IOException {
         if (position < windowPosition || position + requiredBytes > windowPosition + window.limit()) {
+            History.Segment segment = history.getSegment(position);
             try {
-                readSegment(history.getSegment(position), position, requiredBytes);
+                readSegment(segment, position, requiredBytes);
             } catch (NoSuchFileException exception) {
-                // The segment may have been compacted since the lookup.
-                readSegment(history.getSegment(position), position, requiredBytes);
+                if (segment.equals(history.getSegment(position))) {
+                    throw new InvalidRecordException(segment.file(), "is missing");
+                }
+                // The segment has been compacted since the lookup.
+                loadWindow(position, requiredBytes);
             }
         }
         recordOffset = (int) (position - windowPosition);

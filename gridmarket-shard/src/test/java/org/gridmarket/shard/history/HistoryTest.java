@@ -84,6 +84,16 @@ class HistoryTest {
     }
 
     @Test
+    void fileThatIsDeletedFromAnOpenHistoryCountsAsDamage() throws IOException {
+        try (History history = new History(directory);
+                HistoryReader reader = HistoryReader.createRandom(history)) {
+            Files.delete(history.listSegments().get(0).file());
+
+            assertThatThrownBy(() -> reader.seek(0)).isInstanceOf(InvalidRecordException.class);
+        }
+    }
+
+    @Test
     void refusesAMissingSegmentAndAnotherFormatVersion() throws IOException {
         String missingName;
         try (History history = new History(directory)) {
