@@ -8,6 +8,8 @@
   is done. A connection's first HTTP request dates from any stall since the connection arrived. A stall counts from 300 ms, not 600 ms,
   which exceeded the half second from which calls are ordered.
 - **Test.** `StoppedNodeTest.changesThatWaitedInAStoppedNodeReverseNoLaterOnes`, which fails without the fix.
+- **A further case,** from an independent test of that fix: an HTTP request that waited behind its connection's previous response was read after
+  the probe, and reversed a margin in a few of 100 calls. It now dates from a stall during that response (`ArrivalEstimatorTest`).
 - **Cost.** Ten probes a second for each server.
 - **Open.** A caller's own retry without a ticket has the same bytes as a new call that restores the old value, so no node can tell them
   apart. Remembering recent request bodies would refuse an operator's second cycle of derating and restoring, and a refused

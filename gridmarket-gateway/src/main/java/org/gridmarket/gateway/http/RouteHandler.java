@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -54,6 +55,9 @@ final class RouteHandler extends Handler.Abstract {
             org.eclipse.jetty.server.Request request, org.eclipse.jetty.server.Response output, Callback callback) {
         // The handler timeout applies while a handler works, and the idle timeout only to reads and writes.
         request.addIdleTimeoutListener(timeout -> false);
+        Connection connection = request.getConnectionMetaData().getConnection();
+        org.eclipse.jetty.server.Request.addCompletionListener(
+                request, failure -> arrivals.recordResponseEnd(connection, System.nanoTime()));
         Callback.from(callback::succeeded, failure -> callback.failed(Futures.unwrap(failure)))
                 .completeWith(new Exchange(request, output).serve());
         return true;
@@ -82,7 +86,7 @@ final class RouteHandler extends Handler.Abstract {
         private final String path;
         private final long readNanos = System.nanoTime();
         private final OptionalLong stallStartNanos =
-                arrivals.findStallStartNanos(getConnectionMetaData().getConnection());
+                arrivals.findStallStartNanos(getConnectionMetaData().getConnection(), readNanos);
         private final DisconnectionDetector disconnection;
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
