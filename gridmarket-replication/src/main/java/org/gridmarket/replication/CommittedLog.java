@@ -107,8 +107,24 @@ public final class CommittedLog implements Closeable {
     private void loadBaseSnapshot(ToLongFunction<StoredSnapshot> baseIndex) throws IOException {
         StoredSnapshot latest = replicas.get(0).snapshots().getLatest();
         if (latest != null && baseIndex.applyAsLong(latest) > (baseSnapshot == null ? 0 : baseSnapshot.getIndex())) {
-            baseSnapshot = StoredSnapshotSource.openBaseState(latest, baseIndex.applyAsLong(latest));
+            baseSnapshot = openIntactState(baseIndex, baseIndex.applyAsLong(latest));
         }
+    }
+
+    private SnapshotSource openIntactState(ToLongFunction<StoredSnapshot> baseIndex, long index) throws IOException {
+        CorruptDataException damage = null;
+        for (ReplicaStorage replica : replicas) {
+            StoredSnapshot snapshot = replica.snapshots().getLatest();
+            try {
+                if (snapshot != null && baseIndex.applyAsLong(snapshot) == index) {
+                    return StoredSnapshotSource.openBaseState(snapshot, index);
+                }
+            } catch (CorruptDataException e) {
+                LOG.warn("Ignoring a damaged snapshot: {}", e.getMessage());
+                damage = e;
+            }
+        }
+        throw Objects.requireNonNull(damage);
     }
 
     /** Returns the snapshot at which the retained entries start, or null if they start at entry 1. */

@@ -12,10 +12,10 @@ record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesF
         return new StoredSnapshotSource(snapshot, snapshot.manifest().getIndex(), false);
     }
 
-    /** Returns a verified kept or latest state, for replay. Append-only files are restored by copy. */
+    /** Returns a verified kept or latest state, for replay. Append-only files are restored by copy, and verified by their reader. */
     static SnapshotSource openBaseState(StoredSnapshot snapshot, long index) throws IOException {
         for (SnapshotFile file : snapshot.manifest().getFilesList()) {
-            if (file.getSnapshotIndex() == index) {
+            if (file.getSnapshotIndex() == index && file.getKind() == SnapshotFile.Kind.STATE) {
                 snapshot.verifyFile(file);
             }
         }
