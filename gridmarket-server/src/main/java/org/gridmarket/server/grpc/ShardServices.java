@@ -3,6 +3,7 @@ package org.gridmarket.server.grpc;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.history.ArchiveTimeout;
 
 /** Creates the gRPC services of a node's shards. */
 public final class ShardServices {
@@ -20,31 +22,40 @@ public final class ShardServices {
     private static final int STREAM_THREAD_COUNT = 4;
     private static final int QUERY_THREAD_COUNT = 2;
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ARCHIVE_RETRY_DELAY = Duration.ofSeconds(10);
 
     private ShardServices() {}
 
     /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
     public static List<ServerServiceDefinition> create(
             ShardHost host, EnrolmentGuard enrolmentGuard, CallerRates rates) {
-        QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT));
+        ArchiveTimeout archiveTimeout = new ArchiveTimeout(ARCHIVE_TIMEOUT, ARCHIVE_RETRY_DELAY);
+        QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT, archiveTimeout));
         return Stream.of(
-                        new TradingService(host, queries, createExecutor("trade-stream", STREAM_THREAD_COUNT), rates)
+                        new TradingService(
+                                        host,
+                                        queries,
+                                        createExecutor("trade-stream", STREAM_THREAD_COUNT, archiveTimeout),
+                                        rates)
                                 .bindService(),
                         new QueryService(queries).bindService(),
-                        new OperationService(host, enrolmentGuard, createExecutor("memory-admission", 1)).bindService())
+                        new OperationService(
+                                        host, enrolmentGuard, createExecutor("memory-admission", 1, archiveTimeout))
+                                .bindService())
                 .map(service -> ServerInterceptors.intercept(service, MovingMarkets.createInterceptor(host)))
                 .toList();
     }
 
     /** The queue holds at most one task for each admitted stream or query. */
-    private static Executor createExecutor(String name, int threadCount) {
+    private static Executor createExecutor(String name, int threadCount, ArchiveTimeout archiveTimeout) {
         ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(name, true));
+                archiveTimeout.wrapThreadFactory(new DefaultThreadFactory(name, true)));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

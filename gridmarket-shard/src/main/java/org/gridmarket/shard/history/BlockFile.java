@@ -46,22 +46,35 @@ record BlockFile(Path path, BlockIndex index) {
         }
     }
 
+    @FunctionalInterface
+    private interface ChannelRead<T> {
+        T run(FileChannel channel) throws IOException;
+    }
+
     static BlockFile open(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        return readChannel(path, channel -> {
             long trailerOffset = channel.size() - TRAILER_BYTES;
             ByteBuffer trailer = ByteBuffer.wrap(readRange(path, channel, trailerOffset, channel.size()));
             byte[] index = readRange(path, channel, trailerOffset - trailer.getInt(), trailerOffset);
             return new BlockFile(path, BlockIndex.parseFrom(verifyChecksum(path, index, ~trailer.getInt())));
-        } catch (IOException exception) {
-            throw classifyFailure(path, exception);
-        }
+        });
     }
 
     byte[] readBlock(int blockIndex) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        return readChannel(path, channel -> {
             long startOffset = blockIndex == 0 ? 0 : index.getEndOffsets(blockIndex - 1);
             byte[] block = readRange(path, channel, startOffset, index.getEndOffsets(blockIndex));
             return verifyChecksum(path, block, index.getChecksums(blockIndex));
+        });
+    }
+
+    private static <T> T readChannel(Path path, ChannelRead<T> read) throws IOException {
+        try {
+            return ArchiveTimeout.readFile(path, () -> {
+                try (FileChannel channel = FileChannel.open(path)) {
+                    return read.run(channel);
+                }
+            });
         } catch (IOException exception) {
             throw classifyFailure(path, exception);
         }
