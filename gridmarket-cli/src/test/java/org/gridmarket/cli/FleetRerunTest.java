@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.client.GridClient;
@@ -49,6 +51,67 @@ class FleetRerunTest {
                             listPrices(client.getQueries().getMarket("g").join()))
                     .containsExactly(5000, 50_000, 7000));
         }
+    }
+
+    @Test
+    void overdueLimitAppliesOutsideTheDirectionAndPeriodOfALaterChange() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis() + 2000, 1);
+        try (LocalCluster cluster =
+                        InProcessCluster.start(directory.resolve("cluster"), 3, copyScenarioWithoutEvents(), clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            String middle = "2030-01-15T18:30:00Z";
+            runCommand(0, "limit", "f", "--export-kw=80", "--start", middle, "--end", END, clusterOption);
+
+            runFleet(clusterOption, "first", "2030-01-15T17:00:04Z");
+
+            long startMillis = Instant.parse(START).toEpochMilli();
+            long middleMillis = Instant.parse(middle).toEpochMilli();
+            long endMillis = Instant.parse(END).toEpochMilli();
+            assertThat(client.getQueries().getMarket("f").join().scheduledLimits())
+                    .containsExactlyInAnyOrder(
+                            new ScheduledLimit(Direction.IMPORT, startMillis, endMillis, 50_000),
+                            new ScheduledLimit(Direction.EXPORT, startMillis, middleMillis, 50_000),
+                            new ScheduledLimit(Direction.EXPORT, middleMillis, endMillis, 80_000));
+        }
+    }
+
+    @Test
+    void windDropKeepsAnOperatorsSupply() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis() + 3000, 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            runCommand(0, "supply", "g", START, "100@500", clusterOption);
+            Instant until = Instant.ofEpochMilli(
+                            client.getQueries().getClock().join().readingMillis())
+                    .plusSeconds(8);
+
+            runCommand(
+                    0,
+                    "fleet",
+                    directory.resolve("scenario"),
+                    clusterOption,
+                    "--live",
+                    "--wind-drop-at=2030-01-15T17:00:03Z",
+                    "--until=" + until,
+                    "--output-directory",
+                    directory.resolve("output"));
+
+            await().untilAsserted(() -> assertThat(
+                            listPrices(client.getQueries().getMarket("g").join()))
+                    .containsExactly(5000, 50_000, 7000));
+        }
+    }
+
+    private Scenario copyScenarioWithoutEvents() throws IOException {
+        Path files = Files.createDirectory(directory.resolve("without-events"));
+        for (String name : List.of("network.csv", "devices.csv", "supply.csv")) {
+            Files.copy(directory.resolve("scenario").resolve(name), files.resolve(name));
+        }
+        return Scenario.open(files);
     }
 
     private static List<Integer> listPrices(MarketDetail market) {

@@ -72,8 +72,7 @@ public final class Operations {
 
     /**
      * Applies an operation from a scenario file, which may be overdue or repeated, except where an operator or a later row has
-     * changed the same value since. Returns the parts that it left out: slots of supply, half hours of base load, or else the
-     * whole operation.
+     * changed the same value since. Returns the parts that it left out: slots, half hours, periods of one direction of a limit, or a margin.
      *
      * @param timeFunction returns the earliest market time at which a value of the operation, or of a part of it, was known
      */

@@ -16,10 +16,12 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.change.ChangeSubjects;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.v1.ChangeSubject;
+import org.gridmarket.protocol.v1.ChangeTicket;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -72,14 +74,18 @@ final class MarketAdministration {
                         .toList();
         long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
-        List<Operation> setup = List.of(
-                new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of()),
-                new Operation.SetBaseLoad(feeder.id(), baseLoads),
-                new Operation.OpenMarket(feeder.id()));
+        Operation addition = new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of());
+        ChangeTicket ticket = ChangeTickets.findCurrent();
+        long startMillis = ticket == null ? marketMillis : ticket.getStartMillis();
+
         ControlView placed =
                 proposer.updateState(view -> ControlChanges.addFeeder(view, MarketDefinitions.fromNode(feeder, 0)));
         try {
-            Futures.await(client.getOperations().applyAll(setup));
+            Futures.await(client.getOperations().apply(addition));
+            // Neither an earlier attempt nor a later forecast may keep the feeder from being attached.
+            Futures.await(client.getOperations()
+                    .applyFromTimetable(new Operation.SetBaseLoad(feeder.id(), baseLoads), forecast -> startMillis));
+            Futures.await(client.getOperations().apply(new Operation.OpenMarket(feeder.id())));
             Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
         } catch (InvalidInputException | ClientException exception) {
             // Any other status would state that nothing has changed.

@@ -13,6 +13,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.Operation.PublishSupply;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 
 /** The net effect of a scenario's due supply and limit rows, with the time of the row from which each value comes. */
@@ -56,7 +57,7 @@ public final class Timetable {
                 : 0;
     }
 
-    /** Returns the warning for supply, base load, a limit or a margin that a later change has kept from being applied. */
+    /** Returns the warning for supply, base load, one direction of a limit or a margin that a later change has kept from being applied. */
     public static String describeOmission(Operation.OnMarket operation) {
         String value = "the margin";
         if (operation instanceof PublishSupply supply) {
@@ -68,7 +69,8 @@ public final class Timetable {
                     + describeStarts(
                             forecast.loads().stream().map(BaseLoad::startMillis).toList());
         } else if (operation instanceof SetLimit limit) {
-            value = "the limit from " + Instant.ofEpochMilli(limit.startMillis()) + " to "
+            String direction = limit.importLimitWatts() == ScheduledLimit.UNCHANGED ? "export" : "import";
+            value = "the " + direction + " limit from " + Instant.ofEpochMilli(limit.startMillis()) + " to "
                     + Instant.ofEpochMilli(limit.endMillis());
         }
         return "market '" + operation.marketId() + "': " + value

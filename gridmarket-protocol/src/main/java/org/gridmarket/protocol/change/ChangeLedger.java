@@ -47,7 +47,17 @@ public final class ChangeLedger {
         evicted = state.hasEvicted() ? state.getEvicted() : null;
         lastIssuedOrder = state.getLastIssuedOrder();
         changeTimes.addTimes(state.getChangeTimesList());
-        state.getRecordsList().forEach(state.getIncludesChangeTimes() ? this::appendRecord : this::addRecord);
+        state.getRecordsList().forEach(state.getIncludesChangeTimes() ? this::appendRecord : this::addLegacyRecord);
+    }
+
+    /** In a record of 0.1.0, a limit has no direction. */
+    private void addLegacyRecord(ChangeRecord record) {
+        ChangeRecord.Builder converted = record.toBuilder();
+        record.getSubjectsList().stream()
+                .filter(subject -> subject.getKind() == ChangeSubject.Kind.LIMIT)
+                .forEach(
+                        subject -> converted.addSubjects(subject.toBuilder().setKind(ChangeSubject.Kind.EXPORT_LIMIT)));
+        addRecord(converted.build());
     }
 
     public ChangeLedgerState captureState() {
@@ -139,12 +149,14 @@ public final class ChangeLedger {
     public List<ChangeRecord> exportRecords(Set<String> marketIds) {
         return records.stream()
                 .map(record -> ChangeRecord.newBuilder()
-                        .setTicket(record.getTicket())
+                        .setTicket(record.getTicket().toBuilder().clearId().clearOrder())
                         .addAllSubjects(record.getSubjectsList().stream()
                                 .filter(subject -> marketIds.contains(subject.getName()))
                                 .toList())
                         .build())
                 .filter(record -> record.getSubjectsCount() > 0)
+                // A market that has returned to this shard brought copies of its records.
+                .distinct()
                 .toList();
     }
 

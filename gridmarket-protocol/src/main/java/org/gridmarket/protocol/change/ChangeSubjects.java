@@ -5,8 +5,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -28,13 +31,7 @@ public final class ChangeSubjects {
     public static List<ChangeSubject> listSubjects(OperationProto.Operation operation, long slotMillis) {
         String marketId = operation.getMarketId();
         return switch (operation.getKindCase()) {
-            case SET_LIMIT ->
-                coverValues(
-                        Kind.LIMIT,
-                        marketId,
-                        LongStream.of(
-                                operation.getSetLimit().getStartMillis(),
-                                operation.getSetLimit().getEndMillis() - 1));
+            case SET_LIMIT -> coverLimit(marketId, operation.getSetLimit());
             case SET_MARGIN -> List.of(createSubject(Kind.MARGIN, marketId));
             case SET_BASE_LOAD ->
                 coverPeriods(
@@ -63,6 +60,22 @@ public final class ChangeSubjects {
                         operation.getRemoveDevices().getDeviceIdsList().stream().mapToLong(Hashing::hashText));
             case CONFIGURE, ADD_MARKET, OPEN_MARKET, ADD_CHILD, KIND_NOT_SET -> List.of();
         };
+    }
+
+    public static Kind getLimitKind(Direction direction) {
+        return direction == Direction.IMPORT ? Kind.LIMIT : Kind.EXPORT_LIMIT;
+    }
+
+    private static List<ChangeSubject> coverLimit(String marketId, OperationProto.SetLimit limit) {
+        return Stream.of(Direction.values())
+                .filter(direction ->
+                        (direction == Direction.IMPORT ? limit.getImportLimitWatts() : limit.getExportLimitWatts())
+                                != ScheduledLimit.UNCHANGED)
+                .map(direction -> createSubject(getLimitKind(direction), marketId).toBuilder()
+                        .setFirst(limit.getStartMillis())
+                        .setLast(limit.getEndMillis() - 1)
+                        .build())
+                .toList();
     }
 
     /** Returns a subject for each run of consecutive periods. At the maximum count, the last covers all remaining runs. */

@@ -20,7 +20,8 @@ import org.gridmarket.protocol.v1.ChangeTime;
  * it needs no eviction.
  */
 final class ChangeTimes {
-    private static final Set<Kind> ROW_KINDS = Set.of(Kind.LIMIT, Kind.MARGIN, Kind.BASE_LOAD, Kind.SUPPLY);
+    private static final Set<Kind> ROW_KINDS =
+            Set.of(Kind.LIMIT, Kind.EXPORT_LIMIT, Kind.MARGIN, Kind.BASE_LOAD, Kind.SUPPLY);
 
     /** For each kind and market, maps a period to the earliest time of a row that may overwrite it. */
     private final Map<ChangeSubject, RangeMap<Long, Long>> minRowMillisByKey =

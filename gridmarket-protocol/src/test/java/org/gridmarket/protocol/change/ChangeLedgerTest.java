@@ -126,6 +126,15 @@ class ChangeLedgerTest {
                 .isNotNull();
     }
 
+    @Test
+    void returningMarketDoesNotMultiplyItsRecords() {
+        execute(createTicket(1, 1000), createLimit("f", 0, 9));
+
+        ledger.importRecords(ledger.exportRecords(Set.of("f")));
+
+        assertThat(ledger.exportRecords(Set.of("f"))).hasSize(1);
+    }
+
     private static ChangeTicket createRowTicket(long order, long timeMillis) {
         return createTicket(order, timeMillis).toBuilder()
                 .setFromTimetable(true)

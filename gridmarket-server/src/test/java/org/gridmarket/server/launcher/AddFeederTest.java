@@ -2,7 +2,13 @@ package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -10,10 +16,15 @@ import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.v1.BeginChangeRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,6 +64,42 @@ class AddFeederTest {
                 .hasMessageContaining("days after the market time");
 
         assertThat(maintenance.readState().getMarketsCount()).isEqualTo(marketCount);
+    }
+
+    @Test
+    void retryWithItsTicketSucceedsAndKeepsALaterForecast() {
+        long startMillis = TestClusters.CLOCK.startMillis();
+        AddFeederRequest request = AddFeederRequest.newBuilder()
+                .setId("retried")
+                .setParentId("north")
+                .setImportLimitWatts(50_000)
+                .putBaseLoadWatts(startMillis, 1000)
+                .build();
+        Metadata headers = Tokens.createHeaders(cluster.getClusterFile().operatorToken());
+        ManagedChannel channel = Grpc.newChannelBuilder(
+                        cluster.getClusterFile().nodes().get(0).grpcAddress(), InsecureChannelCredentials.create())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
+        try {
+            ControlGrpc.ControlBlockingStub control = ControlGrpc.newBlockingStub(channel);
+            headers.put(
+                    ChangeTickets.HEADER,
+                    control.beginChange(BeginChangeRequest.getDefaultInstance()).toByteArray());
+            control.addFeeder(request);
+            operator.getOperations()
+                    .apply(new Operation.SetBaseLoad("retried", List.of(new BaseLoad(startMillis, 2000))))
+                    .join();
+
+            control.addFeeder(request);
+        } finally {
+            channel.shutdownNow();
+        }
+
+        MarketDetail feeder = await().atMost(Duration.ofSeconds(30))
+                .until(
+                        () -> operator.getQueries().getMarket("retried").join(),
+                        market -> !market.overview().changeStatus().isPending());
+        assertThat(feeder.slots().get(0).baseLoadWatts()).isEqualTo(2000);
     }
 
     @Test

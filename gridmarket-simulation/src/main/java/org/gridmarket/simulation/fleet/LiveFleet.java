@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LiveFleet extends Fleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(LiveFleet.class);
+    private static final long IMMEDIATELY = 0;
     private static final long NEVER = Long.MAX_VALUE;
     private static final long WIND_DROP_DURATION_MILLIS = 6 * 3_600_000;
     private static final long HERD_DURATION_MILLIS = 2 * 3_600_000;
@@ -54,10 +55,12 @@ public final class LiveFleet extends Fleet {
                 .getCompletion());
         connection.subscribeEvents(population::applyEvent, listener);
         for (long nowMillis = connection.pollClock(); nowMillis < endMillis.get(); nowMillis = connection.pollClock()) {
-            operations.sendDueOperations(nowMillis);
-            if (clearIfDue(windDropMillis, nowMillis)) {
-                operations.startWindDrop(new WindDrop(nowMillis + WIND_DROP_DURATION_MILLIS), nowMillis);
+            long dropMillis = windDropMillis.get();
+            if (dropMillis <= nowMillis && windDropMillis.compareAndSet(dropMillis, NEVER)) {
+                long startMillis = dropMillis == IMMEDIATELY ? nowMillis : dropMillis;
+                operations.startWindDrop(new WindDrop(startMillis + WIND_DROP_DURATION_MILLIS), nowMillis);
             }
+            operations.sendDueOperations(nowMillis);
             if (clearIfDue(herdMillis, nowMillis)) {
                 population.startHerd(nowMillis + HERD_DURATION_MILLIS);
             }
@@ -73,7 +76,7 @@ public final class LiveFleet extends Fleet {
 
     /** Removes nine tenths of the cheapest tranche of supply for the next six hours. */
     public void triggerWindDrop() {
-        scheduleWindDrop(0);
+        scheduleWindDrop(IMMEDIATELY);
     }
 
     public void scheduleWindDrop(long marketMillis) {

@@ -36,13 +36,11 @@ final class OperationSender {
         return operations.isEmpty() ? 0 : operations.get(operations.size() - 1).timeMillis();
     }
 
-    /** Applies {@code drop} to the supply in force and to later publications. */
+    /** Applies {@code drop} to the supply in force and to later publications. The rows keep their times, so an operator's changes stay. */
     void startWindDrop(WindDrop drop, long nowMillis) {
         windDrop = drop;
         List<TimedOperation> publications = operations.subList(0, sentCount).stream()
-                .map(TimedOperation::operation)
-                .filter(Operation.PublishSupply.class::isInstance)
-                .map(publication -> new TimedOperation(nowMillis, publication))
+                .filter(entry -> entry.operation() instanceof Operation.PublishSupply)
                 .toList();
         sendOperations(new Timetable(publications), nowMillis);
     }
