@@ -5,4 +5,4 @@
   `cluster status` exited with 0, but the feeder's orders and quotes got 404.
 - **Cause:** the recovered control state assigned the market to its source shard, which had released it. Only a shard with a recovery of its own compared its markets with that state.
 - **Fix:** after a recovery of the control shard, every shard does.
-- **Test:** `LostMoveTest.marketThatMovedIntoTheRecoveredCellIsReportedAsMissing`, which failed without the fix.
+- **Test:** `LostMoveTest.deviceIsUnavailableAndNotUnknownUntilItsMarketIsReinstated` waits for that report, which was absent without the fix. [Bug 15](bug-15-forced-recovery.md) has the repair.

@@ -54,5 +54,5 @@ another cell: the parent granted its headroom again, and 280 kW was firm under 2
 | The child's next summary | A child that is cut off sends none, and a timeout must free nothing |
 | **Every shard's list of markets** | Kept. It also repairs the control state |
 
-A recovering parent also adopts any child whose summary arrives, which covers a cell that the control state has lost too, unless
-that cell is cut off. The price is that a recovery waits for every cell. I had assumed that it needed only the parent's own peers.
+A recovering parent also adopts any child whose summary arrives.
+A new cell opens only once [every possible survivor knows it](bug-15-forced-recovery.md). The price is that a recovery waits for every cell. I had assumed that it needed only the parent's own peers.

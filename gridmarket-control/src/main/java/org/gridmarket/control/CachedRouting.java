@@ -14,6 +14,18 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
     }
 
     @Override
+    public long getVersion() {
+        return cache.getView().getVersion();
+    }
+
+    @Override
+    public List<MarketAssignment> listMarkets(int shardId) {
+        return cache.getView().getState().getMarketsList().stream()
+                .filter(market -> market.getShardId() == shardId)
+                .toList();
+    }
+
+    @Override
     public List<String> getReplicaNodeIds(int shardId) {
         return cache.getView().getReplicaNodeIds(shardId);
     }

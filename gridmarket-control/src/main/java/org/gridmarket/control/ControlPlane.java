@@ -79,7 +79,7 @@ public final class ControlPlane implements AutoCloseable {
                 () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
         peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
         membership = new MembershipReconciler(peers, createProposer());
-        parameters = new ParameterReconciler(createProposer());
+        parameters = new ParameterReconciler(peers, createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
     }
 

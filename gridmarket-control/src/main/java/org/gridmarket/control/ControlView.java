@@ -168,6 +168,15 @@ public final class ControlView {
                 .toList();
     }
 
+    /** Also returns the forming shards that may have opened in changes that a forced recovery has lost. */
+    public List<Integer> listStartedShardIds() {
+        return shardsById.values().stream()
+                .filter(shard ->
+                        shard.getId() != CellLayout.CONTROL_SHARD_ID && (!shard.getForming() || shard.getOpening()))
+                .map(ShardAssignment::getId)
+                .toList();
+    }
+
     public @Nullable MarketAssignment findMarket(String marketId) {
         return marketsById.get(marketId);
     }

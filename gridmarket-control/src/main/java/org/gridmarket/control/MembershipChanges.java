@@ -164,12 +164,21 @@ public final class MembershipChanges {
                 .build();
     }
 
+    static ControlChange announceOpening(ControlView view, int shardId) {
+        ShardAssignment shard = view.getShard(shardId);
+        return shard.getForming() && !shard.getOpening()
+                ? ControlChanges.startChange(view)
+                        .addShards(shard.toBuilder().setOpening(true))
+                        .build()
+                : ControlChanges.NONE;
+    }
+
     /** Opens a new shard to markets and clients, unless the parameters have changed since it received them. */
     static ControlChange finishForming(ControlView view, int shardId, MarketParameters appliedParameters) {
         ShardAssignment shard = view.getShard(shardId);
-        return shard.getForming() && view.getParameters().equals(appliedParameters)
+        return shard.getOpening() && view.getParameters().equals(appliedParameters)
                 ? ControlChanges.startChange(view)
-                        .addShards(shard.toBuilder().clearForming())
+                        .addShards(shard.toBuilder().clearForming().clearOpening())
                         .build()
                 : ControlChanges.NONE;
     }

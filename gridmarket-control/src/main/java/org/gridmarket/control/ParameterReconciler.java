@@ -2,9 +2,11 @@ package org.gridmarket.control;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.shard.ShardLeader;
@@ -18,9 +20,14 @@ import org.slf4j.LoggerFactory;
 final class ParameterReconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ParameterReconciler.class);
 
+    /** About three heartbeats. */
+    private static final long REPLICATION_WAIT_MILLIS = 500;
+
+    private final ControlPeers peers;
     private final ControlProposer proposer;
 
-    ParameterReconciler(ControlProposer proposer) {
+    ParameterReconciler(ControlPeers peers, ControlProposer proposer) {
+        this.peers = peers;
         this.proposer = proposer;
     }
 
@@ -34,8 +41,33 @@ final class ParameterReconciler {
         // An outdated cache would undo the change that an earlier leader applied.
         MarketParameters parameters = proposer.readLatestView().getParameters();
         if (applyParameters(leader, parameters) && forming) {
-            proposer.updateState(view -> MembershipChanges.finishForming(view, shardId, parameters));
+            // A forced recovery from a replica that has never heard of the shard would not wait for its markets.
+            ControlView announced = proposer.updateState(view -> MembershipChanges.announceOpening(view, shardId));
+            if (isOnEveryControlReplica(announced)) {
+                proposer.updateState(view -> MembershipChanges.finishForming(view, shardId, parameters));
+            }
         }
+    }
+
+    /** Returns whether each member of the control shard soon has all that its leader has applied by now. */
+    private boolean isOnEveryControlReplica(ControlView view) throws InterruptedException {
+        ReplicaReport leader = view.getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID).stream()
+                .map(this::fetchControlReport)
+                .filter(ReplicaReport::getLeader)
+                .findAny()
+                .orElse(null);
+        Thread.sleep(REPLICATION_WAIT_MILLIS);
+        return leader != null
+                && leader.getMemberNodeIdsList().stream()
+                        .map(this::fetchControlReport)
+                        .allMatch(member -> member.getTerm() == leader.getTerm()
+                                && Math.min(member.getAppliedIndex(), member.getLastLogIndex())
+                                        >= leader.getAppliedIndex());
+    }
+
+    private ReplicaReport fetchControlReport(String nodeId) {
+        return StatusReports.findReplica(peers.fetchStatus(nodeId), CellLayout.CONTROL_SHARD_ID)
+                .orElse(ReplicaReport.getDefaultInstance());
     }
 
     private static boolean applyParameters(ShardLeader leader, MarketParameters parameters)

@@ -87,6 +87,10 @@ public final class StatusReports {
 
     /** Returns what a shard has left to do since it or the control shard lost committed entries, or an empty string. */
     static String describeRecovery(ShardLeader leader, ControlView view) {
+        if (leader.isRecoveryPending()) {
+            return "it decides nothing until the other shards have listed their markets";
+        }
+
         boolean hasRecovered = ReplicaDirectories.countRecoveries(leader.getTerm()) > 0;
         if (!hasRecovered && !view.hasRecovered()) {
             return "";

@@ -20,6 +20,23 @@ class RestoredEpochsTest {
     }
 
     @Test
+    void restoresThatDrawTheSameNumberRefuseEachOthersPositions() {
+        long endOffset = BACKUP_END_OFFSET + 1_000_000;
+        HistoryEpochs firstRestore = HistoryEpochs.INITIAL.startEpoch(BACKUP_END_OFFSET, 7);
+        HistoryEpochs secondRestore = HistoryEpochs.INITIAL.startEpoch(BACKUP_END_OFFSET, 7 + 597);
+        long firstPosition = firstRestore.toPosition(endOffset);
+        long secondPosition = secondRestore.toPosition(endOffset);
+        assertThat(firstPosition >> 52).isEqualTo(secondPosition >> 52);
+
+        assertThat(secondRestore.isLost(firstPosition, endOffset)).isTrue();
+        assertThat(firstRestore.isLost(secondPosition, endOffset)).isTrue();
+        assertThat(firstRestore.isLost(firstPosition, BACKUP_END_OFFSET))
+                .as("on a deposed leader")
+                .isFalse();
+        assertThat(firstRestore.toHistoryOffset(firstPosition)).isEqualTo(endOffset);
+    }
+
+    @Test
     void positionsRiseAndStayValidThroughManyRecoveries() {
         HistoryEpochs epochs = new HistoryEpochs(List.of(BACKUP_END_OFFSET));
         long position = epochs.toPosition(BACKUP_END_OFFSET);

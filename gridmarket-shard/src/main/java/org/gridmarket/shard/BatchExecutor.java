@@ -90,7 +90,7 @@ final class BatchExecutor {
         } else if (outcome instanceof CommandOutcome.Gap gap) {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
         } else if (outcome instanceof CommandOutcome.Deferred
-                || (outcome instanceof CommandOutcome.UnknownDevice && handoff.isFrozen())) {
+                || (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets())) {
             reject(index, UndecidedCommand.newBuilder().setMoving(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice) {
             reject(index, UndecidedCommand.newBuilder().setUnknownDevice(true));

@@ -43,7 +43,6 @@ public final class EntryApplier {
     private final ChangeLedger changes;
     private final OperationExecutor operationExecutor;
     private final BatchExecutor batchExecutor;
-    private HistoryEpochs epochs;
     private long tickCount;
     private int recoveryCount;
     private long monotonicMillis;
@@ -60,7 +59,6 @@ public final class EntryApplier {
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
         this.changes = new ChangeLedger(header.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
-        this.epochs = new HistoryEpochs(header.getEpochStartPositionsList(), header.getEpochNumbersList());
         this.handoff = new ShardHandoff(header.getHandoff(), markets, changes, output);
         this.operationExecutor = new OperationExecutor(markets, handoff, changes, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
@@ -99,13 +97,17 @@ public final class EntryApplier {
                 // No input may execute on the stamps of an earlier entry.
                 return applyInputs(index, LogEntry.getDefaultInstance());
             }
+            boolean startsRecovery = ReplicaDirectories.countRecoveries(term) > recoveryCount;
+            if (startsRecovery) {
+                recoveryCount = ReplicaDirectories.countRecoveries(term);
+                // The epoch must also cover the events of the slots that advanceClock closes.
+                output.startEpoch(Hashing.combine(entry.getMarketMillis(), entry.getMonotonicMillis()));
+                handoff.applyRecoveryPlan(entry.getRecoveryPlan());
+            }
+
             markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
             monotonicMillis = entry.getMonotonicMillis();
-            if (ReplicaDirectories.countRecoveries(term) > recoveryCount) {
-                recoveryCount = ReplicaDirectories.countRecoveries(term);
-                epochs = epochs.startEpoch(
-                        output.getRecords().getEndPosition(),
-                        Hashing.combine(entry.getMarketMillis(), entry.getMonotonicMillis()));
+            if (startsRecovery) {
                 markets.beginRecovery();
                 observer.onRecovery(markets.getQueries().getMarketMillis());
             }
@@ -116,7 +118,11 @@ public final class EntryApplier {
     }
 
     HistoryEpochs getEpochs() {
-        return epochs;
+        return output.getEpochs();
+    }
+
+    int getRecoveryCount() {
+        return recoveryCount;
     }
 
     public ShardView getView() {
@@ -126,7 +132,7 @@ public final class EntryApplier {
                 monotonicMillis,
                 tickCount,
                 output.getRecords().getEndPosition(),
-                epochs,
+                getEpochs(),
                 output.getLastSettlementPosition(),
                 output.getSettledBeforeMillis());
     }
@@ -139,8 +145,6 @@ public final class EntryApplier {
                 .setHandoff(handoff.captureState())
                 .setRecoveryCount(recoveryCount)
                 .setChanges(changes.captureState())
-                .addAllEpochStartPositions(epochs.startOffsets())
-                .addAllEpochNumbers(epochs.numbers())
                 .build();
     }
 

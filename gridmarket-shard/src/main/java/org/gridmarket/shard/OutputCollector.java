@@ -15,6 +15,7 @@ import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.EventEncoder;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StatementBlock;
@@ -33,6 +34,7 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     private long lastSettlementPosition;
     private long settledBeforeMillis;
     private long runningHash;
+    private HistoryEpochs epochs;
 
     OutputCollector(SnapshotHeader header, ShardObserver observer) {
         this.observer = observer;
@@ -40,6 +42,8 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         this.lastSettlementPosition = header.getLastSettlementPosition();
         this.settledBeforeMillis = header.getSettledBeforeMillis();
         this.runningHash = header.getRunningHash();
+        this.epochs = new HistoryEpochs(
+                header.getEpochStartPositionsList(), header.getEpochNumbersList(), header.getEpochOffsetShiftsList());
     }
 
     SnapshotHeader.Builder createSnapshotHeader() {
@@ -47,7 +51,18 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
                 .setHistoryPosition(records.getEndPosition())
                 .setLastSettlementPosition(lastSettlementPosition)
                 .setSettledBeforeMillis(settledBeforeMillis)
-                .setRunningHash(runningHash);
+                .setRunningHash(runningHash)
+                .addAllEpochStartPositions(epochs.startOffsets())
+                .addAllEpochNumbers(epochs.numbers())
+                .addAllEpochOffsetShifts(epochs.offsetShifts());
+    }
+
+    HistoryEpochs getEpochs() {
+        return epochs;
+    }
+
+    void startEpoch(long seed) {
+        epochs = epochs.startEpoch(records.getEndPosition(), seed);
     }
 
     void startEntry() {
@@ -101,6 +116,16 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     @Override
     public long getHistoryPosition() {
         return records.getEndPosition();
+    }
+
+    @Override
+    public long getShiftedHistoryOffset() {
+        return HistoryEpochs.toOffset(epochs.toPosition(records.getEndPosition()));
+    }
+
+    @Override
+    public void onRecovery(long versionCount) {
+        observer.onRecovery(versionCount);
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.shard.CommandQueue.Submission;
@@ -86,6 +87,10 @@ final class Sequencer {
 
         default DiskState getDiskState() {
             return DiskState.DISK_OK;
+        }
+
+        default @Nullable RecoveryPlan findRecoveryPlan() {
+            return null;
         }
 
         /** Appends the entry. The proposal is later either completed or failed. */
@@ -282,6 +287,10 @@ final class Sequencer {
         if (hasTick) {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();
+        }
+        RecoveryPlan recoveryPlan = environment.findRecoveryPlan();
+        if (recoveryPlan != null) {
+            entry.setRecoveryPlan(recoveryPlan);
         }
         if (unloggedHash != null) {
             entry.setStateHash(unloggedHash);

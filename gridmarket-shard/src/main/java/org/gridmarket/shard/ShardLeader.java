@@ -13,8 +13,10 @@ import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,11 @@ public final class ShardLeader {
     private final SharedQuotes sharedQuotes = new SharedQuotes(this);
     private volatile long publishedPosition;
     private volatile boolean stopped;
+
+    /** The routing version whose markets the shard was last found to have. */
+    private volatile long verifiedRoutingVersion;
+
+    private volatile @Nullable RecoveryPlan recoveryPlan;
 
     /** Follows a leader's progress. It is called on the apply thread, and must not block. */
     public interface Listener {
@@ -75,6 +82,36 @@ public final class ShardLeader {
 
     public long getTerm() {
         return term;
+    }
+
+    /** Returns whether the shard has lost entries and applied none since. It proposes none without a {@link RecoveryPlan}. */
+    public boolean isRecoveryPending() {
+        return ReplicaDirectories.countRecoveries(term) > state.getRecoveryCount();
+    }
+
+    public void setRecoveryPlan(RecoveryPlan plan) {
+        recoveryPlan = plan;
+    }
+
+    /** A recovered shard may have lost the move by which an older routing table assigns a market to it. */
+    public long getMinRoutingVersion() {
+        return Math.max(
+                state.getMinRoutingVersion(),
+                ReplicaDirectories.countRecoveries(term) > 0 ? node.routing().getVersion() : 0);
+    }
+
+    /** Runs before each entry and query, so that the devices of a market that a lost move has displaced are not reported as unknown. */
+    public void detectMissingMarkets() {
+        if (node.routing().getVersion() != verifiedRoutingVersion) {
+            state.query(view -> {
+                long version = node.routing().getVersion();
+                boolean lacksMarket = isRecoveryPending()
+                        || view.handoff().lacksMovedMarket(node.routing().listMarkets(replica.getShardId()));
+                view.handoff().setLacksRoutedMarket(lacksMarket);
+                verifiedRoutingVersion = lacksMarket ? 0 : version;
+                return lacksMarket;
+            });
+        }
     }
 
     /** Returns the end of the history as of the last entry whose outcomes have all been passed to their submitters. */
@@ -183,13 +220,21 @@ public final class ShardLeader {
         }
 
         @Override
+        public @Nullable RecoveryPlan findRecoveryPlan() {
+            return isRecoveryPending() ? recoveryPlan : null;
+        }
+
+        @Override
         public Rounds getRounds() {
             return node.roundClock().getRounds();
         }
 
         @Override
         public OptionalLong findMarketMillis() {
-            if (replica.isPaused() || replica.isDisputed() || node.routing().isUpgradePending()) {
+            if (replica.isPaused()
+                    || replica.isDisputed()
+                    || node.routing().isUpgradePending()
+                    || (isRecoveryPending() && recoveryPlan == null)) {
                 return OptionalLong.empty();
             }
             if (node.routing().isClockStarted() && node.clock().resume()) {

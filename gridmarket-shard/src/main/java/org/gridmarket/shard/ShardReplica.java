@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.BackgroundRunner;
@@ -93,8 +94,21 @@ public final class ShardReplica {
     }
 
     public long getMinRoutingVersion() {
+        ShardLeader currentLeader = leader;
+        if (currentLeader != null) {
+            return currentLeader.getMinRoutingVersion();
+        }
+
         ShardState currentState = state;
         return currentState == null ? 0 : currentState.getMinRoutingVersion();
+    }
+
+    /** Returns the copies of markets as of the last applied entry, whether or not this replica leads. */
+    public List<MarketCopy> listMarketCopies() {
+        ShardState currentState = state;
+        return currentState == null
+                ? List.of()
+                : currentState.query(view -> view.handoff().listCopies());
     }
 
     /** Sets whether this replica proposes no entries when it leads. */
@@ -369,6 +383,10 @@ public final class ShardReplica {
         /** An exception from here makes the log restore the last snapshot and apply the entries after it again. */
         private EntryOutcome applyOrRecordFailure(long index, long term, LogEntry entry) throws IOException {
             try {
+                ShardLeader currentLeader = leader;
+                if (currentLeader != null) {
+                    currentLeader.detectMissingMarkets();
+                }
                 return Objects.requireNonNull(state).apply(index, term, entry);
             } catch (EngineFailureException exception) {
                 LOGGER.error("Shard {} rebuilds its state without the input that failed", shardId, exception);
@@ -430,6 +448,7 @@ public final class ShardReplica {
         public void onLeaderStart(long term) {
             ShardLeader newLeader =
                     new ShardLeader(ShardReplica.this, node, Objects.requireNonNull(state), term, refusedCommandCount);
+            newLeader.detectMissingMarkets();
             synchronized (this) {
                 leader = newLeader;
             }

@@ -1,6 +1,7 @@
 package org.gridmarket.shard;
 
 import java.util.List;
+import org.gridmarket.protocol.control.MarketAssignment;
 
 /** The node's cached view of placement. Its methods are called on the apply thread, so they must not block. */
 public interface ShardRouting {
@@ -8,6 +9,16 @@ public interface ShardRouting {
 
     /** Returns the shard that hosts {@code marketId}, or {@link #NO_SHARD}. */
     int findShardId(String marketId);
+
+    /** Returns the version of the routing table. */
+    default long getVersion() {
+        return 0;
+    }
+
+    /** Returns the markets that the table assigns to {@code shardId}. */
+    default List<MarketAssignment> listMarkets(int shardId) {
+        return List.of();
+    }
 
     /** Returns the nodes that hold a replica of {@code shardId}, or an empty list for an unknown shard. */
     List<String> getReplicaNodeIds(int shardId);

@@ -33,6 +33,7 @@ public final class ShardState {
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
+    private volatile int recoveryCount;
     private volatile long memoryBytes;
     private long nextEstimateNanos;
 
@@ -41,6 +42,7 @@ public final class ShardState {
         this.handoff = applier.getView().handoff();
         this.parameters = applier.getView().queries().getParameters();
         this.epochs = applier.getEpochs();
+        this.recoveryCount = applier.getRecoveryCount();
         this.history = history;
         this.compressor = new SegmentCompressor(history);
         this.deviceHistory = new DeviceHistory(history, this::getEpochs);
@@ -53,12 +55,17 @@ public final class ShardState {
     }
 
     private void estimateMemory(EntryApplier current) {
-        memoryBytes = current.getView().queries().estimateMemoryBytes();
+        memoryBytes = current.getView().queries().estimateMemoryBytes()
+                + current.getView().handoff().countRetainedBytes();
         nextEstimateNanos = System.nanoTime() + ESTIMATE_INTERVAL_NANOS;
     }
 
     public HandoffProgress getHandoffProgress() {
         return handoff.getProgress();
+    }
+
+    public boolean hasMovingMarkets() {
+        return handoff.hasMovingMarkets();
     }
 
     public long getMinRoutingVersion() {
@@ -72,6 +79,10 @@ public final class ShardState {
 
     public HistoryEpochs getEpochs() {
         return epochs;
+    }
+
+    int getRecoveryCount() {
+        return recoveryCount;
     }
 
     public History getHistory() {
@@ -125,6 +136,7 @@ public final class ShardState {
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
             epochs = current.getEpochs();
+            recoveryCount = current.getRecoveryCount();
             history.append(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();

@@ -39,6 +39,14 @@ final class MoveDriver {
         long commitUpdate(MoveUpdate update) throws IOException, TimeoutException, InterruptedException;
     }
 
+    private static final class LaterMoveException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        LaterMoveException(String message) {
+            super(message);
+        }
+    }
+
     MoveDriver(MarketMove move, ShardState source, Cluster cluster, int deliveryBytes) {
         this.move = move;
         this.source = source;
@@ -47,6 +55,16 @@ final class MoveDriver {
     }
 
     void completeMove() throws IOException, TimeoutException, InterruptedException {
+        String error;
+        try {
+            error = runSteps().getError();
+        } catch (LaterMoveException exception) {
+            error = abandonMove(String.valueOf(exception.getMessage()));
+        }
+        finishMove(error);
+    }
+
+    private HandoffProgress runSteps() throws IOException, TimeoutException, InterruptedException {
         HandoffProgress progress = commitOnSource(HandoffStep.newBuilder());
         HandoffProgress destination = HandoffProgress.getDefaultInstance();
         if (progress.getPhase() == Phase.OPEN) {
@@ -65,7 +83,23 @@ final class MoveDriver {
         if (progress.getPhase() == Phase.FROZEN) {
             progress = commitOnSource(transferMarkets(destination));
         }
-        String error = progress.getError();
+        return progress;
+    }
+
+    /**
+     * Ends a move that a shard has passed, which changes nothing unless a forced recovery has lost some of its steps. The markets
+     * may have arrived, so the source does not resume them. If no shard has them, it reinstates their retained packages.
+     */
+    private String abandonMove(String reason) throws IOException, TimeoutException, InterruptedException {
+        HandoffStep.Builder step = HandoffStep.newBuilder().setMoveId(move.getId());
+        cluster.commitStep(move.getSourceShardId(), step.setAbort(reason).build());
+        cluster.commitStep(
+                move.getSourceShardId(),
+                step.setRelease(source.getMinRoutingVersion()).build());
+        return reason;
+    }
+
+    private void finishMove(String error) throws IOException, TimeoutException, InterruptedException {
         cluster.commitUpdate(
                 MoveUpdate.newBuilder().setMove(move).setFinalError(error).build());
         LOGGER.info(
@@ -125,6 +159,9 @@ final class MoveDriver {
             throws IOException, TimeoutException, InterruptedException {
         HandoffProgress progress =
                 cluster.commitStep(shardId, step.setMoveId(move.getId()).build());
+        if (progress.getMoveId() > move.getId()) {
+            throw new LaterMoveException("shard " + shardId + " is already in move " + progress.getMoveId());
+        }
         if (progress.getMoveId() != move.getId()) {
             throw new IOException("shard " + shardId + " is in move " + progress.getMoveId() + ", not " + move.getId());
         }

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -15,6 +16,8 @@ import org.gridmarket.control.ControlCache;
 import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
@@ -70,10 +73,30 @@ public final class MoveSupervisor implements AutoCloseable {
                     endedMoveIds.retainAll(moves.stream().map(MarketMove::getId).toList());
                 }
                 moves.forEach(this::startDriverIfLeader);
+                shards.listReplicas().forEach(this::continueFrozenMove);
                 Thread.sleep(POLL_INTERVAL_MILLIS);
             }
         } catch (InterruptedException | RejectedExecutionException exception) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A forced recovery of the control shard may have lost the move for which a source is frozen. */
+    private void continueFrozenMove(ShardReplica replica) {
+        ShardLeader leader = replica.findLeader();
+        if (leader == null) {
+            return;
+        }
+
+        HandoffProgress progress = leader.getState().getHandoffProgress();
+        if (progress.getPhase() == HandoffProgress.Phase.FROZEN && !drivenMoveIds.contains(progress.getMoveId())) {
+            try {
+                leader.getState()
+                        .query(view -> Optional.ofNullable(view.handoff().findFrozenMove()))
+                        .ifPresent(this::startDriverIfLeader);
+            } catch (ReplicationException exception) {
+                LOGGER.debug("Shard {} is reloading its state", replica.getShardId(), exception);
+            }
         }
     }
 

@@ -29,6 +29,13 @@ final class MarketRecovery {
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 
+    /** Starts the recovery of a market that alone has lost entries, so that it also synchronizes with the peers on its shard. */
+    static void beginSeparateRecovery(Market market, MarketRegistry registry, long versionCount) {
+        listLinks(market).forEach(link -> link.setLocalPeer(null));
+        beginRecovery(market, versionCount);
+        registry.updateLinks(market);
+    }
+
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
         Boundary boundary = market.getBoundary();

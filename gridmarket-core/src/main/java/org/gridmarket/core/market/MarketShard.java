@@ -81,6 +81,13 @@ public final class MarketShard {
         }
     }
 
+    /** Like {@link #beginRecovery}, for markets that ran on after their encoding. Call it directly after their import. */
+    public void beginImportRecovery(List<String> marketIds) {
+        long versionCount = context.clock.getMarketMillis();
+        context.clock.skipQuoteVersions(versionCount);
+        marketIds.forEach(id -> MarketRecovery.beginSeparateRecovery(markets.get(id), markets, versionCount));
+    }
+
     private void wakeAllMarkets() {
         for (Market market : markets.listParentsFirst()) {
             market.prepareForChange();

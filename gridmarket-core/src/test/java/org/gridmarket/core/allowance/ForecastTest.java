@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -43,6 +44,22 @@ class ForecastTest {
         assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
         assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.EXPORT)).isEqualTo(3000);
         assertThat(range.getFlowWatts(0, Direction.EXPORT)).isEqualTo(-6000);
+    }
+
+    @Test
+    @ExpectedFailure("format version 2 stores a gap of version 1 with the same bytes as a published 0 W")
+    void gapThatFormatVersionTwoStoredAgainIsMissing() {
+        Codec writer = Codec.createWriter();
+        new HalfHourSeries(0, new long[] {6000, 0, -3000}, Long.MIN_VALUE).transfer(writer);
+        byte[] bytes = writer.drainToArray();
+        // The first byte is the format version, as a zigzag varint.
+        bytes[0] = 4;
+
+        LoadRange range = PublishedLoads.NONE
+                .transfer(Codec.createReader(ByteBuffer.wrap(bytes)))
+                .toRange(0);
+
+        assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
     }
 
     @Test

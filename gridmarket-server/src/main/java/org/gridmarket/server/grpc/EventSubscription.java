@@ -47,10 +47,11 @@ final class EventSubscription {
                 .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
                 .toList();
         this.feederIds = Set.copyOf(request.getFeederIdsList());
-        this.position = request.hasFromPosition() ? HistoryEpochs.toOffset(request.getFromPosition()) : endPosition;
+        this.position =
+                request.hasFromPosition() ? state.getEpochs().toHistoryOffset(request.getFromPosition()) : endPosition;
         this.positionVerified = position == endPosition;
         Limits.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
-        if (state.getEpochs().isLost(request.getFromPosition())) {
+        if (state.getEpochs().isLost(request.getFromPosition(), endPosition)) {
             throw Status.OUT_OF_RANGE
                     .withDescription(
                             "from position " + request.getFromPosition()

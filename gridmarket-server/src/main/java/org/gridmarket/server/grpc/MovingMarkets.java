@@ -28,7 +28,11 @@ public final class MovingMarkets {
     static StatusRuntimeException maskNotFound(
             StatusRuntimeException failure, HandoffProgress before, HandoffProgress after) {
         boolean mayBeMoving = before.getPhase() == HandoffProgress.Phase.FROZEN || !before.equals(after);
-        return mayBeMoving && failure.getStatus().getCode() == Status.Code.NOT_FOUND ? createFailure() : failure;
+        return mayBeMoving ? maskNotFound(failure) : failure;
+    }
+
+    static StatusRuntimeException maskNotFound(StatusRuntimeException failure) {
+        return failure.getStatus().getCode() == Status.Code.NOT_FOUND ? createFailure() : failure;
     }
 
     /**
@@ -37,7 +41,7 @@ public final class MovingMarkets {
      */
     public static <T> List<T> queryEachMarket(ShardState state, BiFunction<ShardQueries, String, T> query) {
         List<String> marketIds = state.query(view -> {
-            if (view.handoff().isFrozen()) {
+            if (view.handoff().hasMovingMarkets()) {
                 throw createFailure();
             }
             return view.queries().listMarketIds();

@@ -57,12 +57,16 @@ final class QueryRunner {
     }
 
     private static <T> T runQuery(Query<T> query, Caller caller, ShardLeader leader) {
+        leader.detectMissingMarkets();
         HandoffProgress progressBefore = leader.getState().getHandoffProgress();
+        boolean hadMovingMarkets = leader.getState().hasMovingMarkets();
         try {
             return query.run(caller, leader);
         } catch (StatusRuntimeException exception) {
-            throw MovingMarkets.maskNotFound(
-                    exception, progressBefore, leader.getState().getHandoffProgress());
+            throw hadMovingMarkets
+                    ? MovingMarkets.maskNotFound(exception)
+                    : MovingMarkets.maskNotFound(
+                            exception, progressBefore, leader.getState().getHandoffProgress());
         } catch (IOException exception) {
             throw Statuses.handleHistoryFailure(leader, exception);
         }

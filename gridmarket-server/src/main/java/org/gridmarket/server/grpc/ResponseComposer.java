@@ -147,7 +147,7 @@ final class ResponseComposer {
                     .setBatchIntervalMillis(leader.getRounds().getIntervalMillis())
                     .setIdealSendNanos(reply.idealSendNanos())
                     .addAllUndecided(repeats.takeUndecided(outcome))
-                    .setMinRoutingVersion(leader.getState().getMinRoutingVersion()));
+                    .setMinRoutingVersion(leader.getMinRoutingVersion()));
         }
         TradeItem builtItem = item.build();
         budgetBytes -= builtItem.getSerializedSize();

@@ -148,7 +148,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     private static LocateDevicesResponse findDevices(LocateDevicesRequest request, Caller caller, ShardView view) {
         ShardQueries queries = view.queries();
         LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder()
-                .setHasMovingMarkets(view.handoff().isFrozen());
+                .setHasMovingMarkets(view.handoff().hasMovingMarkets());
         for (String deviceId : request.getDeviceIdsList()) {
             DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDevice(deviceId) : null;
             if (detail != null) {

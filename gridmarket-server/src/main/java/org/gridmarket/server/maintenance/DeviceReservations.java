@@ -97,7 +97,7 @@ final class DeviceReservations implements EnrolmentGuard {
 
     private static NodeResponse describeDevices(ShardView view, DeviceSearch search, boolean unsettled) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
-                .setUnsettled(unsettled || view.handoff().isFrozen());
+                .setUnsettled(unsettled || view.handoff().hasMovingMarkets());
         for (String deviceId : search.getDeviceIdsList()) {
             DeviceDetail detail = view.queries().findDevice(deviceId);
             if (detail != null) {

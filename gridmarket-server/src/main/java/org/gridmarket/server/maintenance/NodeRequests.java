@@ -115,6 +115,9 @@ public final class NodeRequests implements AutoCloseable {
                         .requestReadBarrier()
                         .thenApplyAsync(index -> RecoveryCensus.describeMarkets(leader), executor);
             }
+            case LIST_COPIES_SHARD_ID ->
+                response.addAllMarketCopies(
+                        shards.requireReplica(request.getListCopiesShardId()).listMarketCopies());
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
             case SET_PAUSED ->
                 control.setPaused(

@@ -2,16 +2,18 @@ package org.gridmarket.server.maintenance;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
@@ -25,7 +27,11 @@ import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
+import org.gridmarket.protocol.v1.log.RetainedCopyChange;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -35,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells recovered parents which children they have. The lost entries may have added a feeder, both to its parent and to the
  * control state, so only that feeder's own shard is sure to know of it. A parent grants nothing until every shard has answered.
- * It also repairs the placement that a recovery of the control shard has lost.
+ * It also repairs the placement and the moves that a forced recovery has lost.
  */
 public final class RecoveryCensus implements AutoCloseable {
 
@@ -60,7 +66,10 @@ public final class RecoveryCensus implements AutoCloseable {
     }
 
     static NodeResponse describeMarkets(ShardLeader leader) {
-        NodeResponse.Builder response = NodeResponse.newBuilder();
+        NodeResponse.Builder response = NodeResponse.newBuilder()
+                .setRecoveryPending(leader.isRecoveryPending())
+                .addAllMarketCopies(
+                        leader.getState().query(view -> view.handoff().listCopies()));
         for (NetworkNode node : leader.getState().query(view -> view.queries().listOpenNodes())) {
             response.addMarketsBuilder()
                     .setMarket(MarketDefinitions.fromNode(node, 0))
@@ -77,15 +86,13 @@ public final class RecoveryCensus implements AutoCloseable {
     private void checkShard(ShardReplica replica) {
         ShardLeader leader = replica.findLeader();
         try {
-            List<String> parentIds = leader == null
-                    ? List.of()
-                    : leader.getState().query(view -> view.queries().listUnconfirmedParentIds());
-            if (leader != null && !parentIds.isEmpty()) {
-                confirmChildren(leader, parentIds, collectMarkets());
-            } else if (leader != null && holdsUnassignedMarket(leader, proposer.getCachedView())) {
-                collectMarkets();
+            if (leader != null && leader.isRecoveryPending()) {
+                leader.setRecoveryPlan(planRecovery(leader));
+            } else if (leader != null && !replica.isPaused()) {
+                resolveRetainedCopies(leader);
+                repairPlacement(leader);
             }
-        } catch (ExecutionException | RuntimeException exception) {
+        } catch (ExecutionException | TimeoutException | RuntimeException exception) {
             LOGGER.warn(
                     "The recovery of shard {} waits for every shard's list of markets: {}",
                     replica.getShardId(),
@@ -95,45 +102,137 @@ public final class RecoveryCensus implements AutoCloseable {
         }
     }
 
-    private static boolean holdsUnassignedMarket(ShardLeader leader, ControlView view) {
-        return view.hasRecovered()
-                && leader.getState().query(shard -> shard.queries().listMarketIds()).stream()
-                        .map(view::findMarket)
-                        .anyMatch(market -> market == null
-                                || (market.getShardId() != leader.getReplica().getShardId()
-                                        && !market.getMove().getRunning()));
+    /** Needs no other shard if an intact control state shows that the shard has missed no move. */
+    private RecoveryPlan planRecovery(ShardLeader leader) throws InterruptedException, ExecutionException {
+        int shardId = leader.getReplica().getShardId();
+        ControlView view = proposer.readLatestView();
+        Map<String, Long> moveIdsByMarketId = leader
+                .getState()
+                .query(shard -> shard.handoff().listCopies())
+                .stream()
+                .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
+        boolean isCurrent = !view.hasRecovered()
+                && view.getState().getMarketsList().stream().allMatch(market -> {
+                    long moveId = market.getMove().getId();
+                    return !market.getMove().getRunning()
+                            && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
+                });
+        return isCurrent ? RecoveryPlan.getDefaultInstance() : takeCensus().planRecovery(shardId);
     }
 
-    /** Returns the open markets of all shards, after correcting any that the control state lacks or misplaces. */
-    private List<MarketAssignment> collectMarkets() throws InterruptedException, ExecutionException {
+    /** Discards the package of a market that every replica of its shard has, and reinstates a market that no shard has. */
+    private void resolveRetainedCopies(ShardLeader leader)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        ControlView view = proposer.getCachedView();
+        Map<Integer, List<MarketCopy>> replicaCopiesByShardId = new HashMap<>();
+        List<MarketCopy> replicated = new ArrayList<>();
+        List<MarketCopy> missing = new ArrayList<>();
+        for (MarketCopy copy : leader.getReplica().listMarketCopies()) {
+            MarketAssignment market = Objects.requireNonNullElse(
+                    view.findMarket(copy.getMarketId()), MarketAssignment.getDefaultInstance());
+            if (!copy.getRetained() || market.getMove().getRunning()) {
+                continue;
+            }
+            long replicaCount =
+                    replicaCopiesByShardId
+                            .computeIfAbsent(market.getShardId(), shardId -> listReplicaCopies(view, shardId))
+                            .stream()
+                            .filter(other -> !other.getRetained()
+                                    && other.getMarketId().equals(copy.getMarketId())
+                                    && other.getMoveId() >= copy.getMoveId())
+                            .count();
+            if (replicaCount == 0) {
+                missing.add(copy);
+            } else if (replicaCount
+                    == view.getReplicaNodeIds(market.getShardId()).size()) {
+                replicated.add(copy);
+            }
+        }
+
+        commitChange(
+                leader,
+                RetainedCopyChange.newBuilder().addAllDiscarded(replicated).build());
+        if (!missing.isEmpty()) {
+            List<MarketCopy> lost = missing.stream()
+                    .filter(collectMarkets()::needsReinstatement)
+                    .toList();
+            commitChange(
+                    leader,
+                    RetainedCopyChange.newBuilder().addAllReinstated(lost).build());
+        }
+    }
+
+    /** Returns the copies on each replica of the shard that responds. */
+    private List<MarketCopy> listReplicaCopies(ControlView view, int shardId) {
+        return Futures.gather(
+                        view.getReplicaNodeIds(shardId),
+                        nodeId -> sender.sendRequest(NodeRequest.newBuilder()
+                                        .setNodeId(nodeId)
+                                        .setListCopiesShardId(shardId)
+                                        .build())
+                                .exceptionally(failure -> NodeResponse.getDefaultInstance()))
+                .join()
+                .values()
+                .stream()
+                .flatMap(response -> response.getMarketCopiesList().stream())
+                .toList();
+    }
+
+    private void repairPlacement(ShardLeader leader) throws InterruptedException, ExecutionException, TimeoutException {
+        List<String> parentIds = leader.getState().query(view -> view.queries().listUnconfirmedParentIds());
+        if (!parentIds.isEmpty()) {
+            MarketCensus census = collectMarkets();
+            if (!census.hasLostMarket()) {
+                confirmChildren(leader, parentIds, census.listMarkets());
+            }
+        } else if (holdsUnassignedMarket(leader, proposer.getCachedView())) {
+            collectMarkets();
+        }
+    }
+
+    private static boolean holdsUnassignedMarket(ShardLeader leader, ControlView view) {
+        return leader.getState().query(shard -> shard.queries().listMarketIds()).stream()
+                .map(view::findMarket)
+                .anyMatch(market -> market == null
+                        ? view.hasRecovered()
+                        : (market.getShardId() != leader.getReplica().getShardId()
+                                && !market.getMove().getRunning()));
+    }
+
+    /** Returns the markets of all shards, after correcting any that the control state lacks or misplaces. */
+    private MarketCensus collectMarkets() throws InterruptedException, ExecutionException {
+        MarketCensus census = takeCensus();
+        if (census.hasPendingRecovery()) {
+            throw new IllegalStateException("another shard has not begun its recovery");
+        }
+
+        List<MarketAssignment> markets = census.listMarkets();
+        proposer.updateState(latest -> MembershipChanges.restoreMarkets(latest, markets));
+        proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, census.getView(), markets));
+        return census;
+    }
+
+    private MarketCensus takeCensus() throws InterruptedException, ExecutionException {
         ControlView view = proposer.readLatestView();
         Map<Integer, NodeResponse> responses = Futures.gather(
-                        view.getMarketShardIds(),
+                        view.listStartedShardIds(),
                         shardId -> sender.askLeader(
                                 view.getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setListMarketsShardId(shardId)
                                         .build()))
                 .get();
-        // A moving market may be on neither of its shards.
-        List<MarketAssignment> markets = Stream.concat(
-                        responses.values().stream().flatMap(response -> response.getMarketsList().stream()),
-                        view.getState().getMarketsList().stream()
-                                .filter(market -> market.getMove().getRunning()))
-                .toList();
         if (!proposer.readLatestView()
                 .getState()
                 .getMarketsList()
                 .equals(view.getState().getMarketsList())) {
             throw new IllegalStateException("the placement of markets has changed meanwhile");
         }
-        proposer.updateState(latest -> MembershipChanges.restoreMarkets(latest, markets));
-        proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, view, markets));
-        return markets;
+        return new MarketCensus(view, responses);
     }
 
     private static void confirmChildren(ShardLeader leader, List<String> parentIds, List<MarketAssignment> markets)
-            throws InterruptedException, ExecutionException {
+            throws InterruptedException, ExecutionException, TimeoutException {
         Map<String, Set<String>> childIdsByParentId = leader.getState()
                 .query(view -> parentIds.stream()
                         .collect(Collectors.toMap(
@@ -150,9 +249,26 @@ public final class RecoveryCensus implements AutoCloseable {
         OperationBatch.Builder batch = OperationBatch.newBuilder();
         operations.forEach(operation ->
                 batch.addOperations(OperationCodec.encode(operation).toByteString()));
+        commitBatch(leader, batch);
+    }
+
+    private static void commitChange(ShardLeader leader, RetainedCopyChange change)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (!change.equals(RetainedCopyChange.getDefaultInstance())) {
+            commitBatch(
+                    leader,
+                    OperationBatch.newBuilder()
+                            .setHandoffStep(HandoffStep.newBuilder().setRetainedCopies(change)));
+        }
+    }
+
+    private static void commitBatch(ShardLeader leader, OperationBatch.Builder batch)
+            throws InterruptedException, ExecutionException, TimeoutException {
         CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
         if (leader.offerOperations(batch.build(), result)
-                && !result.get().getError().isEmpty()) {
+                && !result.get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .getError()
+                        .isEmpty()) {
             throw new IllegalStateException(result.get().getError());
         }
     }

@@ -1,21 +1,37 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first cell, which has the control shard and shards 1, 3 and 5, is recovered from a node that missed a move. */
 @Timeout(180)
@@ -42,59 +58,164 @@ class LostMoveTest {
 
     @Test
     void moveWithinAnotherCellIsRepaired() throws Exception {
-        loseMove(4, 6);
+        loseMove(List.of(FEEDER_ID), 4, 6);
 
         awaitCondition().until(() -> readShardId() == 6);
         TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", FEEDER_ID, "after"));
         cluster.awaitHealthy();
     }
 
-    @Test
-    void marketThatMovedIntoTheRecoveredCellIsReportedAsMissing() throws Exception {
-        loseMove(4, 1);
+    @ParameterizedTest
+    @CsvSource({"north-1, 4, 1", "north-1, 1, 4", "north-1 north, 4, 1", "north, 1, 4"})
+    void marketOfAMoveBetweenTheCellsTradesOnInTheIntactCell(
+            String marketIds, int sourceShardId, int destinationShardId) throws Exception {
+        // The markets that stay are local peers of one copy.
+        moveMarkets(List.of("north", FEEDER_ID), sourceShardId);
+        placeOrder("before");
+        loseMove(List.of(marketIds.split(" ")), sourceShardId, destinationShardId);
 
-        awaitProblem("shard 4: market 'north-1' is missing");
-    }
-
-    @Test
-    @ExpectedFailure("the recovered source of a lost move keeps a second copy of the market")
-    void marketThatLeftTheRecoveredCellHasOneOwner() throws Exception {
-        loseMove(1, 4);
-        awaitProblem("shard 4: market 'north-1' is assigned to another shard");
-
-        assertThat(List.of(1, 4))
-                .filteredOn(shardId ->
-                        client.getQueries().getShard(shardId).join().marketIds().contains(FEEDER_ID))
-                .hasSize(1);
-    }
-
-    private void loseMove(int sourceShardId, int destinationShardId) throws Exception {
-        moveFeeder(sourceShardId);
+        awaitRepair();
+        placeOrder("after");
         cluster.awaitHealthy();
+        assertThat(client.getQueries().getShard(4).join().marketIds()).contains(marketIds.split(" "));
+        assertThat(client.getQueries().getShard(1).join().marketIds()).doesNotContain(marketIds.split(" "));
+        assertThat(listOrderIds()).containsExactlyInAnyOrder("before", "after");
+
+        Set<String> streamedOrderIds = ConcurrentHashMap.newKeySet();
+        client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> streamedOrderIds.add(event.getOrderId()));
+        awaitCondition().until(() -> streamedOrderIds.containsAll(List.of("before", "after")));
+
+        moveMarkets(List.of(FEEDER_ID), 3);
+        cluster.close();
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void marketThatLeftAndReturnedKeepsTheOrdersOfTheIntactCell() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 1);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 4);
+        placeOrder("between");
+        moveMarkets(List.of(FEEDER_ID), 1);
+        recoverCell();
+
+        awaitRepair();
+        placeOrder("after");
+        assertThat(listOrderIds()).containsExactlyInAnyOrder("between", "after");
+        cluster.awaitHealthy();
+    }
+
+    @Test
+    void sourceDiscardsThePackageOnceEveryReplicaOfTheDestinationHasTheMarket() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 4);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        awaitCondition().until(this::hasRetainedCopy);
+
+        cluster.startNode("node-1");
+
+        awaitCondition().until(() -> !hasRetainedCopy());
+    }
+
+    @Test
+    void deviceIsUnavailableAndNotUnknownUntilItsMarketIsReinstated() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 4);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        ClusterMaintenance maintenance = new ClusterMaintenance(client);
+        for (String nodeId : List.of("node-4", "node-5", "node-6")) {
+            maintenance
+                    .callNode(nodeId, NodeRequest.newBuilder().setSetPaused(true))
+                    .join();
+        }
+        recoverCell();
+        awaitCondition()
+                .until(() -> ClusterMonitor.listProblems(maintenance.readStatus()).stream()
+                        .anyMatch(problem -> problem.startsWith("shard 4: market 'north-1' is missing")));
+
+        try (GridClient reader =
+                GridClient.create(ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(5)))) {
+            assertThatThrownBy(() -> Futures.await(reader.getQueries().getDevice("ev-1")))
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            failure -> assertThat(failure.getKind()).isEqualTo(ClientException.Kind.UNAVAILABLE));
+        }
+    }
+
+    /** Waits until each market is on the shard that the client's routing table names. */
+    private void awaitRepair() {
+        awaitCondition().until(() -> {
+            RoutingTable table = client.getQueries().getRoutingTable().join();
+            return table.version() >> Integer.SIZE > 0
+                    && table.markets().keySet().stream()
+                            .allMatch(id -> client.getQueries()
+                                    .getShard(table.getShardId(id))
+                                    .join()
+                                    .marketIds()
+                                    .contains(id));
+        });
+    }
+
+    private boolean hasRetainedCopy() {
+        return new ClusterMaintenance(client)
+                        .callNode("node-4", NodeRequest.newBuilder().setListCopiesShardId(4))
+                        .join()
+                        .getMarketCopiesList()
+                        .stream()
+                        .anyMatch(MarketCopy::getRetained);
+    }
+
+    private void loseMove(List<String> marketIds, int sourceShardId, int destinationShardId) throws Exception {
+        moveMarkets(marketIds, sourceShardId);
+        stopSurvivor();
+        moveMarkets(marketIds, destinationShardId);
+        recoverCell();
+    }
+
+    /** Stops node-1 once it has every entry so far. */
+    private void stopSurvivor() throws Exception {
+        Map<Integer, Long> lastIndexesByShardId = cluster.awaitHealthy().getNodesList().stream()
+                .flatMap(node -> node.getReplicasList().stream())
+                .collect(Collectors.toMap(ReplicaReport::getShardId, ReplicaReport::getLastLogIndex, Math::max));
+        awaitCondition()
+                .until(() -> cluster.awaitHealthy().getNodes(0).getReplicasList().stream()
+                        .allMatch(replica ->
+                                replica.getLastLogIndex() >= lastIndexesByShardId.get(replica.getShardId())));
         cluster.stopNode("node-1");
-        moveFeeder(destinationShardId);
+    }
+
+    private void recoverCell() throws Exception {
         cluster.stopNode("node-2");
         cluster.stopNode("node-3");
+
         new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
         for (String nodeId : List.of("node-1", "node-2", "node-3")) {
             cluster.startNode(nodeId);
         }
     }
 
-    private void moveFeeder(int shardId) throws InterruptedException {
+    private void moveMarkets(List<String> marketIds, int shardId) throws InterruptedException {
         MarketMover mover = new MarketMover(client);
-        assertThat(mover.runMoves(mover.planMoves(List.of(FEEDER_ID), false, shardId), result -> {}))
+        assertThat(mover.runMoves(mover.planMoves(marketIds, false, shardId), result -> {}))
                 .isTrue();
+    }
+
+    /** Also waits for the fill, which shows that the market sells. */
+    private void placeOrder(String orderId) {
+        TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", FEEDER_ID, orderId));
+        awaitCondition()
+                .until(() -> client.getQueries().getDevice("ev-1").join().orders().stream()
+                        .noneMatch(order -> order.schedule().isEmpty()));
+    }
+
+    private List<String> listOrderIds() {
+        return client.getQueries().getDevice("ev-1").join().orders().stream()
+                .map(order -> order.orderId())
+                .toList();
     }
 
     private int readShardId() {
         ControlView view = new ControlView(new ClusterMaintenance(client).readState());
         return view.findMarket(FEEDER_ID).getShardId();
-    }
-
-    private void awaitProblem(String prefix) {
-        awaitCondition()
-                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
-                        .anyMatch(problem -> problem.startsWith(prefix)));
     }
 }

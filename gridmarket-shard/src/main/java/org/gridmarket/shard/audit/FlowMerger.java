@@ -148,7 +148,11 @@ final class FlowMerger {
     }
 
     private boolean areSourcesMerged(Input input) {
-        if (!input.nextStep.arrivingMoveIds.stream().allMatch(moves::isInTransit)) {
+        if (input.nextStep.hasRepair()) {
+            // It replaces a lost departure, and its messages may follow the arrival that waits for it.
+            return true;
+        }
+        if (!input.nextStep.streamArrivingMoves().allMatch(moves::isInTransit)) {
             return false;
         }
         return input.nextStep.sourceIndexesByShardId.entrySet().stream().allMatch(source -> {

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.protocol.v1.MarketMove;
 
 /** What one log entry of one shard did to flows and limits. */
 final class FlowStep {
@@ -47,6 +49,14 @@ final class FlowStep {
         changes.add(startMillis);
         changes.add(endMillis);
         changes.add(powerWatts);
+    }
+
+    boolean hasRepair() {
+        return moves.stream().anyMatch(step -> step.move().getIsRepair());
+    }
+
+    Stream<MarketMove> streamArrivingMoves() {
+        return moves.stream().map(MoveAudit.Step::move).filter(move -> arrivingMoveIds.contains(move.getId()));
     }
 
     int getChangeCount() {

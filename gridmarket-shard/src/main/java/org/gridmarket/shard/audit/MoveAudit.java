@@ -1,7 +1,10 @@
 package org.gridmarket.shard.audit;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.protocol.v1.MarketMove;
@@ -15,6 +18,9 @@ final class MoveAudit {
     private final Map<String, Integer> shardIdsByMarketId = new HashMap<>();
     private final Map<Long, Step> departuresByMoveId = new HashMap<>();
 
+    /** The markets whose departure a forced recovery has lost, and that have not arrived yet. */
+    private final Set<String> droppedMarketIds = new HashSet<>();
+
     /** A departure or an arrival, with the digest of the events that the shard then has for the markets. */
     record Step(MarketMove move, long eventDigest) {}
 
@@ -22,11 +28,13 @@ final class MoveAudit {
         this.violations = violations;
     }
 
-    boolean isInTransit(long moveId) {
-        return departuresByMoveId.containsKey(moveId);
+    boolean isInTransit(MarketMove move) {
+        return departuresByMoveId.containsKey(move.getId())
+                || !Collections.disjoint(droppedMarketIds, move.getMarketIdsList());
     }
 
     void acceptCreation(int shardId, String marketId) {
+        droppedMarketIds.remove(marketId);
         Integer ownerId = shardIdsByMarketId.put(marketId, shardId);
         if (ownerId != null && ownerId != shardId) {
             violations.add(Check.MOVES, "market '" + marketId + "' is on shards " + ownerId + " and " + shardId);
@@ -36,7 +44,11 @@ final class MoveAudit {
     void acceptStep(int shardId, Step step) {
         MarketMove move = step.move();
         if (shardId != move.getDestinationShardId()) {
-            departuresByMoveId.put(move.getId(), step);
+            if (move.getIsRepair()) {
+                droppedMarketIds.addAll(move.getMarketIdsList());
+            } else {
+                departuresByMoveId.put(move.getId(), step);
+            }
             for (String marketId : move.getMarketIdsList()) {
                 if (!shardIdsByMarketId.remove(marketId, shardId)) {
                     reportMove(move, "takes market '" + marketId + "' from a shard that does not own it");
@@ -44,10 +56,12 @@ final class MoveAudit {
             }
             return;
         }
-        Step departure = departuresByMoveId.remove(move.getId());
-        if (departure == null) {
+        boolean isExpected = move.getIsRepair() || isInTransit(move);
+        Step departure = move.getIsRepair() ? null : departuresByMoveId.remove(move.getId());
+        if (!isExpected) {
             reportMove(move, "arrives on shard " + shardId + " twice, or without a departure");
-        } else if (departure.eventDigest() != step.eventDigest()
+        } else if (departure != null
+                && departure.eventDigest() != step.eventDigest()
                 && departure.eventDigest() != UNKNOWN_DIGEST
                 && step.eventDigest() != UNKNOWN_DIGEST) {
             reportMove(move, "has other events on shard " + shardId + " than on its source");

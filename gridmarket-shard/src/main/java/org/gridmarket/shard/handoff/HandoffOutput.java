@@ -8,6 +8,9 @@ import org.gridmarket.protocol.v1.log.StatementBlock;
 public interface HandoffOutput {
     long getHistoryPosition();
 
+    /** Returns the end of the history as the low bits of the position that clients see. */
+    long getShiftedHistoryOffset();
+
     /** Appends an event that another shard emitted, and returns its position. */
     long onCopiedEvent(long previousPosition, byte[] event);
 
@@ -15,6 +18,9 @@ public interface HandoffOutput {
     long onCopiedBlock(long previousPosition, StatementBlock block);
 
     void onMove(MoveRecord record);
+
+    /** Declares that the shard has skipped {@code versionCount} quote versions. */
+    void onRecovery(long versionCount);
 
     void onSettled(SettlementRow row);
 

@@ -13,6 +13,7 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.change.ChangeLedger;
+import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
@@ -21,11 +22,12 @@ import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
-import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.MarketCopy;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's side of its moves. Only {@link #getProgress} and {@link #getMinRoutingVersion} are thread-safe.
+ * One shard's side of its moves. Only {@link #getProgress}, {@link #hasMovingMarkets} and {@link #getMinRoutingVersion} are thread-safe.
  *
  * <pre>
  * source:       OPEN -freeze-> FROZEN -release-> RELEASED     OPEN -abort-> FAILED, FROZEN -resume-> FAILED
@@ -37,14 +39,22 @@ import org.jspecify.annotations.Nullable;
  * move ids rise, so the id fences off the steps of a deposed leader.
  */
 public final class ShardHandoff {
+    private static final String LOST_MOVE_ERROR = "a forced recovery of the source interrupted the move";
+
     private final MarketShard markets;
     private final ChangeLedger changes;
     private final HandoffOutput output;
     private final Set<String> departedMarketIds;
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
     private final Arrivals arrivals;
+    private final MarketCopies copies;
     private CopiedChains chains;
     private ByteString packageBytes;
+    private long maxLostMoveId;
+
+    /** Only selects between two kinds of rejection, so it is no part of the replicated state. */
+    private volatile boolean lacksRoutedMarket;
+
     private volatile HandoffProgress progress;
     private volatile long minRoutingVersion;
     private volatile long expiredBeforeMillis;
@@ -57,20 +67,25 @@ public final class ShardHandoff {
         adjustments.addRows(state.getSettlementAdjustmentsList());
         chains = new CopiedChains(state.getCopiedChainsList());
         arrivals = new Arrivals(state);
+        copies = new MarketCopies(state);
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
+        maxLostMoveId = state.getMaxLostMoveId();
         minRoutingVersion = state.getMinRoutingVersion();
         expiredBeforeMillis = state.getExpiredBeforeMillis();
     }
 
     /** Returns whether {@code step} may void the shard's quotes, so that its entry should also tick. */
     public static boolean needsTick(HandoffStep step) {
-        return step.getDelivery().getLast() || step.hasResume();
+        return step.getDelivery().getLast()
+                || step.hasResume()
+                || step.getRetainedCopies().getReinstatedCount() > 0;
     }
 
     public HandoffState captureState() {
-        return HandoffState.newBuilder()
+        return copies.createState()
                 .setProgress(progress)
+                .setMaxLostMoveId(maxLostMoveId)
                 .setArrivals(arrivals.captureState())
                 .setPackageBytes(packageBytes)
                 .addAllCopiedChains(chains.listChains())
@@ -92,6 +107,23 @@ public final class ShardHandoff {
     /** Returns whether markets have left this shard that the routing table may still assign to it. */
     public boolean isFrozen() {
         return progress.getPhase() == Phase.FROZEN;
+    }
+
+    /** Returns whether an id that this shard lacks may belong to a market in transit, or to one whose lost move awaits its repair. */
+    public boolean hasMovingMarkets() {
+        return isFrozen() || lacksRoutedMarket;
+    }
+
+    public void setLacksRoutedMarket(boolean lacksRoutedMarket) {
+        this.lacksRoutedMarket = lacksRoutedMarket;
+    }
+
+    /** Returns whether one of {@code routedMarkets} is absent because of a move, and not because it is being added. */
+    public boolean lacksMovedMarket(List<MarketAssignment> routedMarkets) {
+        Set<String> heldIds = Set.copyOf(markets.getQueries().listMarketIds());
+        return routedMarkets.stream()
+                .anyMatch(market -> !heldIds.contains(market.getMarket().getId())
+                        && (market.hasMove() || hasDeparted(market.getMarket().getId())));
     }
 
     public boolean hasDeparted(String marketId) {
@@ -125,7 +157,44 @@ public final class ShardHandoff {
                 nowMillis - nowMillis % markets.getQueries().getParameters().getSlotMillis(), output);
     }
 
+    public List<MarketCopy> listCopies() {
+        return copies.listCopies(markets.getQueries().listMarketIds());
+    }
+
+    public long countRetainedBytes() {
+        return copies.countRetainedBytes();
+    }
+
+    /** Returns the move for which the shard is frozen, or null. */
+    public @Nullable MarketMove findFrozenMove() {
+        return isFrozen() ? parsePackage().getRecord().getMove() : null;
+    }
+
+    /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
+    public void applyRecoveryPlan(RecoveryPlan plan) {
+        // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
+        if (isFrozen()) {
+            endMove(Phase.FAILED, LOST_MOVE_ERROR);
+        }
+        if (plan.getAbortedMoveId() > 0) {
+            applyStep(HandoffStep.newBuilder()
+                    .setMoveId(plan.getAbortedMoveId())
+                    .setAbort(LOST_MOVE_ERROR)
+                    .build());
+        }
+
+        for (MarketMove move : plan.getLostDeparturesList()) {
+            removeMarkets(markAsRepair(createMarketPackage(move, move.getMarketIds(0))));
+        }
+        maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
+    }
+
     public void applyStep(HandoffStep step) {
+        if (step.hasRetainedCopies()) {
+            step.getRetainedCopies().getDiscardedList().forEach(copies::discardPackage);
+            step.getRetainedCopies().getReinstatedList().forEach(this::reinstateMarket);
+            return;
+        }
         if (!joinMove(step.getMoveId())) {
             return;
         }
@@ -176,32 +245,51 @@ public final class ShardHandoff {
             endMove(Phase.FAILED, "the source does not have all of the markets " + move.getMarketIdsList());
             return;
         }
-        HandoffPackage contents = createPackage(move);
-        move.getMarketIdsList().forEach(markets::removeMarket);
-        departedMarketIds.addAll(move.getMarketIdsList());
-        adjustments.addRows(contents.getOpenRowsList());
-        output.onMove(contents.getRecord());
+        List<HandoffPackage> marketPackages = move.getMarketIdsList().stream()
+                .map(marketId -> createMarketPackage(move, marketId))
+                .toList();
+        marketPackages.forEach(copies::retainPackage);
+        HandoffPackage contents = createPackage(move, marketPackages);
+        removeMarkets(contents);
         packageBytes = contents.toByteString();
         progress = progress.toBuilder().setPhase(Phase.FROZEN).build();
     }
 
-    private HandoffPackage createPackage(MarketMove move) {
+    private void removeMarkets(HandoffPackage contents) {
+        MarketMove move = contents.getRecord().getMove();
+        move.getMarketIdsList().forEach(markets::removeMarket);
+        departedMarketIds.addAll(move.getMarketIdsList());
+        copies.recordDeparture(move);
+        adjustments.addRows(contents.getOpenRowsList());
+        output.onMove(contents.getRecord());
+    }
+
+    private HandoffPackage createPackage(MarketMove move, List<HandoffPackage> marketPackages) {
+        HandoffPackage.Builder contents = HandoffPackage.newBuilder()
+                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())))
+                .addAllChangeTimes(changes.exportChangeTimes(Set.copyOf(move.getMarketIdsList())));
+        // A merge concatenates the repeated fields, and the packages agree in all others.
+        marketPackages.forEach(contents::mergeFrom);
+        return contents.build();
+    }
+
+    /** Omits the operator changes, which the source's own ledger keeps. */
+    private HandoffPackage createMarketPackage(MarketMove move, String marketId) {
         ShardQueries queries = markets.getQueries();
         long settledBeforeMillis = output.flushSettlement();
         HandoffPackage.Builder contents = HandoffPackage.newBuilder()
                 .setSettledBeforeMillis(settledBeforeMillis)
-                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())))
-                .addAllChangeTimes(changes.exportChangeTimes(Set.copyOf(move.getMarketIdsList())));
-        MoveRecord.Builder record = contents.getRecordBuilder()
-                .setMove(move.toBuilder().setSourcePosition(output.getHistoryPosition()))
-                .setQuoteVersion(queries.getQuoteVersion());
-        for (String marketId : move.getMarketIdsList()) {
-            record.addPathsBuilder()
-                    .addAllMarketIds(queries.listAncestorIds(marketId))
-                    .addMarketIds(marketId);
-            contents.addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)));
-            contents.addAllOpenRows(encodeRows(queries.listLedgerRows(marketId, settledBeforeMillis, Long.MAX_VALUE)));
-        }
+                .addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)))
+                .addAllOpenRows(encodeRows(queries.listLedgerRows(marketId, settledBeforeMillis, Long.MAX_VALUE)));
+        contents.getRecordBuilder()
+                .setMove(move.toBuilder()
+                        .clearMarketIds()
+                        .addMarketIds(marketId)
+                        .setSourcePosition(output.getShiftedHistoryOffset()))
+                .setQuoteVersion(queries.getQuoteVersion())
+                .addPathsBuilder()
+                .addAllMarketIds(queries.listAncestorIds(marketId))
+                .addMarketIds(marketId);
         return contents.build();
     }
 
@@ -242,17 +330,52 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, contents);
+        if (progress.getMoveId() <= maxLostMoveId) {
+            beginImportRecovery(contents);
+        }
         arrivals.completeTransfer(contents.getRecord().getMove().getMarketIdsList());
         endMove(Phase.IMPORTED, "");
     }
 
     /** Takes the frozen markets back, which the history records as a move from this shard to itself. */
     private void resumeMarkets() {
-        HandoffPackage.Builder builder = parsePackage().toBuilder();
+        HandoffPackage contents = addressToSource(parsePackage());
+        commitImport(prepareImport(contents), contents);
+    }
+
+    private void reinstateMarket(MarketCopy copy) {
+        HandoffPackage retained = copies.findPackage(copy);
+        if (retained == null || findPackage(copy.getMoveId()) != null) {
+            return;
+        }
+
+        MarketImport marketImport;
+        try {
+            marketImport = prepareImport(retained);
+        } catch (InvalidInputException exception) {
+            // The package stays, and the status reports the market as missing.
+            return;
+        }
+        commitImport(marketImport, markAsRepair(addressToSource(retained)));
+        beginImportRecovery(retained);
+    }
+
+    private void beginImportRecovery(HandoffPackage contents) {
+        markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList());
+        output.onRecovery(markets.getQueries().getMarketMillis());
+    }
+
+    private static HandoffPackage addressToSource(HandoffPackage contents) {
+        HandoffPackage.Builder builder = contents.toBuilder();
         MarketMove.Builder move = builder.getRecordBuilder().getMoveBuilder();
         move.setDestinationShardId(move.getSourceShardId());
-        HandoffPackage contents = builder.build();
-        commitImport(prepareImport(contents), contents);
+        return builder.build();
+    }
+
+    private static HandoffPackage markAsRepair(HandoffPackage contents) {
+        HandoffPackage.Builder builder = contents.toBuilder();
+        builder.getRecordBuilder().getMoveBuilder().setIsRepair(true);
+        return builder.build();
     }
 
     private MarketImport prepareImport(HandoffPackage contents) {
@@ -266,6 +389,7 @@ public final class ShardHandoff {
                 .setHasExpiredEvents(progress.getHasExpiredEvents())
                 .build());
         marketImport.commit();
+        copies.recordArrival(contents.getRecord().getMove());
         changes.importRecords(contents.getChangesList());
         changes.importChangeTimes(contents.getChangeTimesList());
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);

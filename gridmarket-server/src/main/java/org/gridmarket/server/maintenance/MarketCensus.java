@@ -1,0 +1,98 @@
+package org.gridmarket.server.maintenance;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.v1.log.MarketCopy;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
+
+/** The markets of all shards, as their leaders listed them while the placement was that of {@code view}. */
+final class MarketCensus {
+    private static final Comparator<ShardCopy> OLDEST_FIRST = Comparator.<ShardCopy>comparingLong(
+                    entry -> entry.copy().getMoveId())
+            .thenComparing(entry -> !entry.copy().getRetained());
+
+    private final ControlView view;
+    private final Map<Integer, NodeResponse> responsesByShardId;
+    private final ListMultimap<String, ShardCopy> copiesByMarketId = ArrayListMultimap.create();
+
+    private record ShardCopy(int shardId, MarketCopy copy) {}
+
+    MarketCensus(ControlView view, Map<Integer, NodeResponse> responsesByShardId) {
+        this.view = view;
+        this.responsesByShardId = responsesByShardId;
+        responsesByShardId.forEach((shardId, response) -> response.getMarketCopiesList()
+                .forEach(copy -> copiesByMarketId.put(copy.getMarketId(), new ShardCopy(shardId, copy))));
+    }
+
+    ControlView getView() {
+        return view;
+    }
+
+    /** Returns the open markets, and the moving ones, which may be on neither of their shards. */
+    List<MarketAssignment> listMarkets() {
+        return Stream.concat(
+                        responsesByShardId.values().stream().flatMap(response -> response.getMarketsList().stream()),
+                        view.getState().getMarketsList().stream()
+                                .filter(market -> market.getMove().getRunning()))
+                .toList();
+    }
+
+    /** Returns whether some shard may still hold an outdated copy. */
+    boolean hasPendingRecovery() {
+        return responsesByShardId.values().stream().anyMatch(NodeResponse::getRecoveryPending);
+    }
+
+    /** Returns whether a market that is not moving exists only as a retained package. */
+    boolean hasLostMarket() {
+        return copiesByMarketId.keySet().stream().anyMatch(this::isLost);
+    }
+
+    boolean needsReinstatement(MarketCopy retained) {
+        return isLost(retained.getMarketId())
+                && findNewest(retained.getMarketId()).copy().equals(retained);
+    }
+
+    RecoveryPlan planRecovery(int shardId) {
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
+        for (ShardCopy entry : copiesByMarketId.values()) {
+            MarketCopy copy = entry.copy();
+            ShardCopy newest = findNewest(copy.getMarketId());
+            plan.setMaxLostMoveId(Math.max(plan.getMaxLostMoveId(), copy.getMoveId()));
+            if (entry.shardId() == shardId
+                    && !copy.getRetained()
+                    && newest.copy().getMoveId() > copy.getMoveId()) {
+                plan.addLostDeparturesBuilder()
+                        .setId(newest.copy().getMoveId())
+                        .addMarketIds(copy.getMarketId())
+                        .setSourceShardId(shardId)
+                        .setDestinationShardId(newest.shardId());
+            }
+        }
+
+        view.getState().getMarketsList().stream()
+                .map(MarketAssignment::getMove)
+                .filter(move -> move.getRunning() && move.getSourceShardId() == shardId)
+                .findAny()
+                .ifPresent(move -> plan.setAbortedMoveId(move.getId()));
+        return plan.build();
+    }
+
+    private boolean isLost(String marketId) {
+        MarketAssignment market = view.findMarket(marketId);
+        return (market == null || !market.getMove().getRunning())
+                && copiesByMarketId.get(marketId).stream()
+                        .allMatch(entry -> entry.copy().getRetained());
+    }
+
+    private ShardCopy findNewest(String marketId) {
+        return Collections.max(copiesByMarketId.get(marketId), OLDEST_FIRST);
+    }
+}

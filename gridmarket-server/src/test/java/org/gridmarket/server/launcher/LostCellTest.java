@@ -1,0 +1,70 @@
+package org.gridmarket.server.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.ShardCluster.awaitCondition;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.server.node.DataDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class LostCellTest {
+    private static final List<String> NEW_NODE_IDS = List.of("node-4", "node-5", "node-6");
+
+    @Test
+    void cellOpensOnlyOnceEveryControlReplicaKnowsItAndARecoveryWaitsForIt(@TempDir Path directory) throws Exception {
+        LocalClusterOptions options =
+                TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(18));
+        try (LocalCluster cluster = LocalCluster.start(options, TestClusters.SCENARIO);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            cluster.stopNode("node-3");
+            maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), 0, true);
+
+            try (LocalCluster newCell = new LocalCluster(options)) {
+                startNodes(newCell, NEW_NODE_IDS);
+                // Each attempt to open adds an entry, and the ticks add four a second.
+                awaitCondition()
+                        .until(() -> maintenance.readStatus().getNodes(3).getReplicasList().stream()
+                                        .filter(replica -> replica.getLastLogIndex() > 20)
+                                        .count()
+                                == 3);
+                assertThat(new ControlView(maintenance.readState()).getMarketShardIds())
+                        .as("the open shards, while node-3 knows of three")
+                        .hasSize(3);
+
+                for (String nodeId : NEW_NODE_IDS) {
+                    newCell.stopNode(nodeId);
+                }
+                cluster.stopNode("node-2");
+                cluster.stopNode("node-1");
+                new DataDirectory(files.readBundles().get(0)).forceRecovery();
+                startNodes(cluster, List.of("node-1", "node-2", "node-3"));
+                awaitCondition()
+                        .during(Duration.ofSeconds(3))
+                        .until(() -> ClusterMonitor.listProblems(maintenance.readStatus()).stream()
+                                .anyMatch(problem ->
+                                        problem.contains("until the other shards have listed their markets")));
+
+                startNodes(newCell, NEW_NODE_IDS);
+                newCell.awaitHealthy();
+                assertThat(new ControlView(maintenance.readState()).getMarketShardIds())
+                        .hasSize(6);
+            }
+        }
+    }
+
+    private static void startNodes(LocalCluster cluster, List<String> nodeIds) throws Exception {
+        for (String nodeId : nodeIds) {
+            cluster.startNode(nodeId);
+        }
+    }
+}
