@@ -1,13 +1,15 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /**
  * A root's merit order for consecutive slots, as a function of the net flexible import in Wh. It is the same in the whole
  * tree, so every link passes on one immutable instance.
  *
- * <p>Slots are given by {@linkplain org.gridmarket.core.time.Horizon#toEpochSlot epoch slot}. A <i>tranche</i> is an opaque
+ * <p>Slots are given by {@linkplain org.gridmarket.core.time.Horizon#toEpochSlot epoch slot}. A <i>tranche</i> is an
  * index. A <i>share</i> scales every tranche edge toward zero, so the edges of all shares never exceed the whole.
  */
 public final class SupplyCurves {
@@ -43,7 +45,8 @@ public final class SupplyCurves {
                 : getFirstTranche(epochSlot + 1) - getFirstTranche(epochSlot);
     }
 
-    private int getFirstTranche(long epochSlot) {
+    /** Returns the cheapest tranche. The slot's others follow it in order. The slot must have supply. */
+    public int getFirstTranche(long epochSlot) {
         return firstTranches[(int) (epochSlot - firstEpochSlot)];
     }
 
@@ -75,6 +78,13 @@ public final class SupplyCurves {
 
     public long getUpperEdgeWh(long epochSlot, int share, int tranche) {
         return tranche == getFirstTranche(epochSlot + 1) - 1 ? UNBOUNDED_WH : scale(upperEdgesWh[tranche], share);
+    }
+
+    /** Returns the edge at which a load that moves in {@code direction} leaves {@code tranche}. */
+    public long getEndWh(long epochSlot, int share, int tranche, Direction direction) {
+        return direction == Direction.IMPORT
+                ? getUpperEdgeWh(epochSlot, share, tranche)
+                : getLowerEdgeWh(epochSlot, share, tranche);
     }
 
     /** Returns the cost of moving the load from {@code fromWh} to {@code toWh}. The opposite move has the opposite cost. */
@@ -132,6 +142,17 @@ public final class SupplyCurves {
         return similar;
     }
 
+    /** Returns a hash of the slot, its prices and the edges between them. */
+    public long hashSlot(long epochSlot) {
+        long hash = Hashing.combine(0, epochSlot);
+        for (int index = 0; index < countTranches(epochSlot); index++) {
+            int tranche = getFirstTranche(epochSlot) + index;
+            hash = Hashing.combine(
+                    Hashing.combine(hash, prices[tranche]), getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche));
+        }
+        return hash;
+    }
+
     public boolean isEqualTo(SupplyCurves other) {
         return other == this
                 || (firstEpochSlot == other.firstEpochSlot
@@ -140,7 +161,7 @@ public final class SupplyCurves {
                         && Arrays.equals(firstTranches, other.firstTranches));
     }
 
-    SupplyCurves transfer(Codec codec) {
+    public SupplyCurves transfer(Codec codec) {
         if (codec.getVersion() == 1) {
             // A start second and one price for each slot. The rows keep those prices until the root sends its curves.
             codec.transfer(0L);

@@ -5,6 +5,7 @@ import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
 
 /**
  * A feeder's part of the merit-order cost of one slot, as a function of its net import. The slot must have supply.
@@ -20,12 +21,27 @@ record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, 
         return curves.findTranche(epochSlot, WHOLE_SHARE, toTreeImportWh(reportedWh));
     }
 
-    /** Returns the feeder's net import at which further imports or exports take the tree out of {@link #findTranche}. */
-    long getEdgeWh(boolean importing) {
-        long edgeWh = importing
-                ? curves.getUpperEdgeWh(epochSlot, WHOLE_SHARE, findTranche())
-                : curves.getLowerEdgeWh(epochSlot, WHOLE_SHARE, findTranche());
-        return edgeWh - toTreeImportWh(0);
+    /** Returns the feeder's net import at which further trades in {@code direction} take the tree out of {@code tranche}. */
+    long getEndWh(int tranche, Direction direction) {
+        return curves.getEndWh(epochSlot, WHOLE_SHARE, tranche, direction) - toTreeImportWh(0);
+    }
+
+    /** Returns the feeder's net import at which the tree reaches {@code edge}. */
+    long getPositionWh(int edge) {
+        return getEndWh(curves.getFirstTranche(epochSlot) + edge, Direction.IMPORT);
+    }
+
+    /** Returns the energy that the whole curve offers from {@code netWh} in {@code direction} at a cost of at most {@code maxCost}. */
+    long computeDepthWh(long netWh, Direction direction, long maxCost) {
+        int sign = direction.getSign();
+        int firstTranche = curves.getFirstTranche(epochSlot);
+        long depthWh = 0;
+        for (int tranche = firstTranche; tranche < firstTranche + curves.countTranches(epochSlot); tranche++) {
+            if ((long) sign * curves.getPrice(tranche) <= maxCost) {
+                depthWh = Math.max(depthWh, sign * (getEndWh(tranche, direction) - netWh));
+            }
+        }
+        return depthWh;
     }
 
     /** Returns what the supplier gets for {@code importWh} more at {@code netWh}. */
@@ -33,26 +49,16 @@ record SupplierPayment(SupplyCurves curves, long epochSlot, SliceSignal signal, 
         return curves.computeCost(epochSlot, WHOLE_SHARE, toTreeImportWh(netWh), toTreeImportWh(netWh + importWh));
     }
 
-    /** Returns by how much the payment falls when {@code next} replaces this. Transfers cancel out over the tree. */
-    long computeReduction(SupplierPayment next, long netWh) {
-        long transferWh = next.getTransferredWh() - getTransferredWh();
-        return computeTotal(netWh) - next.computeTotal(netWh) - transferWh * curves.getPrice(findTranche());
-    }
-
-    private long computeTotal(long netWh) {
+    /** Returns the feeder's part at {@code netWh}: its share of the cost up to the announced tranche, and the rest at the margin. */
+    long computeTotal(long netWh) {
         int tranche = findTranche();
-        long loadWh = reportedWh - getTransferredWh();
         long loadInTrancheWh = IntegerMath.clamp(
-                loadWh,
+                reportedWh,
                 curves.getLowerEdgeWh(epochSlot, signal.share(), tranche),
                 curves.getUpperEdgeWh(epochSlot, signal.share(), tranche));
         return curves.computeCost(epochSlot, signal.share(), 0, loadInTrancheWh)
-                + (loadWh - loadInTrancheWh) * curves.getPrice(tranche)
+                + (reportedWh - loadInTrancheWh) * curves.getPrice(tranche)
                 + computeAmount(reportedWh, netWh - reportedWh);
-    }
-
-    private long getTransferredWh() {
-        return signal.transferredWh().get(epochSlot);
     }
 
     private long toTreeImportWh(long netWh) {
