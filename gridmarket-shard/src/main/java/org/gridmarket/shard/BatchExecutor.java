@@ -91,7 +91,7 @@ final class BatchExecutor {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
         } else if (outcome instanceof CommandOutcome.Deferred) {
             reject(index, UndecidedCommand.newBuilder().setMoving(true).setDeviceLocked(true));
-        } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.isFrozen()) {
+        } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets()) {
             reject(index, UndecidedCommand.newBuilder().setMoving(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice) {
             reject(index, UndecidedCommand.newBuilder().setUnknownDevice(true));
