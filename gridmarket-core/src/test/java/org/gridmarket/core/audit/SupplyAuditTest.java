@@ -58,11 +58,17 @@ class SupplyAuditTest {
         return rootShard.check(0, violations);
     }
 
+    private void assertViolationCounts(int supplyCostCount, int devicePaymentCount) {
+        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(supplyCostCount);
+        assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(devicePaymentCount);
+        assertThat(violations.getTotalCount()).isEqualTo(supplyCostCount + devicePaymentCount);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 0", "0.991, 0", "1.009, 0", "0.989, 1", "1.011, 1"})
     void allowsOnePercentInEitherDirection(double paidShare, int expectedViolationCount) {
         assertThat(settleAndCheck((long) (COST * paidShare))).isOne();
-        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
+        assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
     }
 
     @ParameterizedTest
@@ -71,7 +77,7 @@ class SupplyAuditTest {
         rootShard.acceptUnbalancedSlot("gsp", SLOT_MILLIS);
         settleAndCheck((long) (COST * paidShare));
 
-        assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
+        assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
     }
 
     @Test
@@ -85,6 +91,7 @@ class SupplyAuditTest {
                 .singleElement()
                 .asString()
                 .contains("paid GBP 0.25 for a cost of GBP 1.13");
+        assertViolationCounts(1, 1);
     }
 
     @ParameterizedTest
