@@ -151,11 +151,8 @@ class UpgradeTest {
 
     private void checkCluster(Path clusterDirectory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(clusterDirectory), null)) {
-            for (Map.Entry<String, JsonNode> response :
-                    readExpected("responses.json").properties()) {
-                assertContains(
-                        response.getKey(), MAPPER.readTree(getText(cluster, response.getKey())), response.getValue());
-            }
+            new ReleasedResponses(readExpected("responses.json"), target -> MAPPER.readTree(getText(cluster, target)))
+                    .checkResponses();
             checkSettlement(getText(cluster, "/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z"));
             assertThat(getText(cluster, "/v1/parameters")).contains("\"max_orders_per_device\":17");
 
@@ -202,36 +199,6 @@ class UpgradeTest {
                 .collect(Collectors.toMap(
                         row -> row.get(0) + row.get(1),
                         row -> new BigDecimal(row.get(rows.get(0).indexOf(column)))));
-    }
-
-    /**
-     * Compares two responses. This release may add fields. Its rules may also fill or curtail an order at once, which adds events, and
-     * changes the totals and the lines and schedules of that order; {@code ReleasedStateTest} compares those before the first tick.
-     */
-    private static void assertContains(String path, JsonNode actual, JsonNode expected) {
-        if (expected.isObject()) {
-            expected.properties()
-                    .forEach(field ->
-                            assertContains(path + "/" + field.getKey(), actual.path(field.getKey()), field.getValue()));
-        } else if (path.endsWith("/lines")) {
-            expected.valueStream()
-                    .filter(line -> line.get("start").asText().compareTo("2030-01-17") < 0)
-                    .forEach(line -> assertThat(actual).anySatisfy(candidate -> assertContains(path, candidate, line)));
-        } else if (expected.isArray() && !path.endsWith("/schedule")) {
-            for (int index = 0; index < expected.size(); index++) {
-                assertContains(path + "/" + index, actual.path(index), expected.get(index));
-            }
-        } else if (path.matches(".*/last(Event)?Sequence")) {
-            assertThat(actual.asLong()).as(path).isGreaterThanOrEqualTo(expected.asLong());
-        } else if (path.endsWith("/events/cursor") && parseSequence(actual) > parseSequence(expected)) {
-            assertThat(actual.asText()).as(path).matches("\\d+@\\d+");
-        } else if (!path.matches(".*/(statement/(energyKwh|amountGbp)|orders/\\d+/(schedule|status|filledKwh))")) {
-            assertThat(actual).as(path).isEqualTo(expected);
-        }
-    }
-
-    private static long parseSequence(JsonNode cursor) {
-        return Long.parseLong(cursor.asText().replaceFirst("@.*", ""));
     }
 
     private static List<LogEntry> readEntries(Path clusterDirectory) throws IOException {
