@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,9 +28,6 @@ final class ChangeSender {
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(
             HttpURLConnection.HTTP_BAD_REQUEST, HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_CONFLICT);
-
-    /** The client writes a body only after the subscription returns, so recording must not block that thread. */
-    private static final Executor AFTER_WRITE = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private final ClusterFile cluster;
     private final Recorder recorder;
@@ -104,8 +101,9 @@ final class ChangeSender {
         return BodyPublishers.fromPublisher(
                 subscriber -> {
                     json.subscribe(subscriber);
-                    AFTER_WRITE.execute(
-                            () -> recorder.addObservation(new Observation.ChangeTransmitted(call, System.nanoTime())));
+                    Observation transmitted = new Observation.ChangeTransmitted(call, System.nanoTime());
+                    // The client writes the body after this returns, so the recorder's lock must not block this thread.
+                    ForkJoinPool.commonPool().execute(() -> recorder.addObservation(transmitted));
                 },
                 json.contentLength());
     }
