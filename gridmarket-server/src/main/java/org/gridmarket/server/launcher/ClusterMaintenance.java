@@ -113,14 +113,27 @@ public final class ClusterMaintenance {
 
     /** Moves a node's replicas to a spare. The move continues if this call is interrupted. */
     public void drainNode(String nodeId) throws InterruptedException {
-        callMethod(
-                MaintenanceGrpc.getDrainNodeMethod(),
-                NodeReference.newBuilder().setNodeId(nodeId).build());
-        monitor.awaitStatus(status -> status.getShardsList().stream()
+        long drainVersion = callMethod(
+                        MaintenanceGrpc.getDrainNodeMethod(),
+                        NodeReference.newBuilder().setNodeId(nodeId).build())
+                .getControlVersion();
+        monitor.awaitStatus(status -> listDrainProblems(status, nodeId, drainVersion));
+    }
+
+    /** Throws if the replacement of a dead spare has given the replicas back. */
+    static List<String> listDrainProblems(ClusterStatus status, String nodeId, long drainVersion) {
+        List<ShardAssignment> shards = status.getShardsList().stream()
                 .map(ShardStatus::getAssignment)
                 .filter(shard -> shard.getReplicaNodeIdsList().contains(nodeId))
+                .toList();
+        if (status.getControlVersion() > drainVersion
+                && shards.stream()
+                        .anyMatch(shard -> !shard.getRetiringNodeIdsList().contains(nodeId))) {
+            throw new ClusterException(nodeId + " keeps its replicas, because another node failed during the drain");
+        }
+        return shards.stream()
                 .map(shard -> nodeId + " still holds shard " + shard.getId())
-                .toList());
+                .toList();
     }
 
     public void removeNode(ClusterDirectory directory, String nodeId) throws IOException {
