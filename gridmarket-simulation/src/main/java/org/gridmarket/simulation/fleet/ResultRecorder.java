@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.result.FillSink;
@@ -25,6 +26,10 @@ final class ResultRecorder implements AutoCloseable {
     private static final long MAX_READ_NANOS = 250_000_000;
 
     private static final int MAX_SLOW_READ_COUNT = 2;
+    private static final int MAX_PAGED_READ_COUNT = 20;
+
+    /** Longer than a slot, and than the delay with which a shard closes one. */
+    private static final long CLOSED_SLOT_AGE_MILLIS = 86_400_000;
 
     private record HeldEvent(int shardId, DecodedEvent event) {}
 
@@ -68,12 +73,20 @@ final class ResultRecorder implements AutoCloseable {
 
     private Settlement readSettlement(FleetConnection connection) throws InterruptedException {
         Set<Integer> shardIds = connection.listShardIds();
+        SettlementPager pager = new SettlementPager(
+                (fromMillis, toMillis) -> Futures.await(
+                        connection.getClient().getQueries().getSettlement(shardIds, fromMillis, toMillis)),
+                connection.pollClock() - CLOSED_SLOT_AGE_MILLIS);
         for (int attempt = 1; ; attempt++) {
             long startNanos = System.nanoTime();
-            Settlement result = Futures.await(
-                    connection.getClient().getQueries().getSettlement(shardIds, 0, Limits.MAX_TIME_MILLIS));
+            Settlement result = pager.readPeriod(0, Limits.MAX_TIME_MILLIS);
+            if (result == null && attempt >= MAX_PAGED_READ_COUNT) {
+                throw new InvalidInputException(
+                        "the open slots need several pages of settlement, and traded during each of " + attempt
+                                + " reads");
+            }
             boolean isSimultaneous = System.nanoTime() - startNanos <= MAX_READ_NANOS;
-            if (coversRecordedEvents(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
+            if (result != null && coversRecordedEvents(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
                 return result;
             }
             Thread.sleep(FleetConnection.POLL_MILLIS);
