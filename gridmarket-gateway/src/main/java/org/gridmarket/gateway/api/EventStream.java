@@ -3,8 +3,11 @@ package org.gridmarket.gateway.api;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.EventPage;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.gateway.http.Field;
@@ -48,7 +51,20 @@ final class EventStream implements Response.StreamedBody {
 
     @Override
     public CompletableFuture<Optional<String>> readChunk(Executor worker) {
-        return pollEvents(worker, 0).thenApply(Optional::of);
+        return retryOverload(pollEvents(worker, 0)).thenApply(Optional::of);
+    }
+
+    /** The polls of all streams reach a new leader together. A refused one yields a delayed heartbeat, so the stream polls again. */
+    static CompletableFuture<String> retryOverload(CompletableFuture<String> chunk) {
+        return chunk.exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ClientException exception
+                        && exception.getKind() == ClientException.Kind.OVERLOADED
+                ? new CompletableFuture<String>()
+                        .completeOnTimeout(
+                                HEARTBEAT,
+                                ThreadLocalRandom.current()
+                                        .nextLong(MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS),
+                                TimeUnit.MILLISECONDS)
+                : CompletableFuture.failedFuture(failure));
     }
 
     /** An idle poll omits the time of the cursor, because checking it reads the disk. */
