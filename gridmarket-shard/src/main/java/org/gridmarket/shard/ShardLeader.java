@@ -34,6 +34,7 @@ public final class ShardLeader {
     private final SettlementIndex settlementIndex = new SettlementIndex();
     private final RecentRecords recentRecords = new RecentRecords();
     private final SharedQuotes sharedQuotes = new SharedQuotes(this);
+    private final UnissuedPositions unissuedPositions = new UnissuedPositions(this);
     private volatile long publishedPosition;
     private volatile boolean stopped;
 
@@ -70,6 +71,10 @@ public final class ShardLeader {
 
     public SettlementIndex getSettlementIndex() {
         return settlementIndex;
+    }
+
+    public UnissuedPositions getUnissuedPositions() {
+        return unissuedPositions;
     }
 
     public RecentRecords getRecentRecords() {

@@ -58,6 +58,13 @@ final class EventSubscription {
                                     + " follows events that a restore or a forced recovery lost; read the devices' schedules again, and subscribe from the present")
                     .asRuntimeException();
         }
+        if (position > endPosition && leader.getUnissuedPositions().isUnissued(position)) {
+            throw Status.OUT_OF_RANGE
+                    .withDescription(
+                            "from position " + request.getFromPosition()
+                                    + " was not issued by this cluster; read the devices' schedules again, and subscribe from the present")
+                    .asRuntimeException();
+        }
         if (position > endPosition) {
             // The position may be right, if this node has been replaced as leader and does not know it yet.
             throw Status.UNAVAILABLE

@@ -339,6 +339,15 @@ class ShardServicesTest {
     }
 
     @Test
+    void retryOfAPositionPastTheHistoryIsRefused() {
+        awaitCondition()
+                .untilAsserted(() -> assertFails(
+                        Status.Code.OUT_OF_RANGE,
+                        () -> subscribe(VIEWER, SubscribeEvents.newBuilder().setFromPosition(1L << 35))
+                                .readItem()));
+    }
+
+    @Test
     void appliesOperationsUpToTheFirstInvalidOne() {
         ApplyOperationsResponse response = client.applyOperations(
                 ROOT_SHARD,
