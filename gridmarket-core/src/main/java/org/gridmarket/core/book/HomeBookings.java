@@ -24,17 +24,15 @@ final class HomeBookings {
 
     // Valid only with a sibling load.
     private int ratingWatts;
-    private int firstSlot;
-    private int lastSlot;
-    private long wattsBeforeWindow;
-    private long wattsAfterWindow;
+    private long startSecond;
+    private long endSecond;
 
     void load(Book book, int order) {
         OrderTable orders = book.orders;
         usableWatts = orders.getUsableWatts(order);
         siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
         if (siblingLoad != null) {
-            loadWindow(book, order, siblingLoad);
+            loadWindow(book, order);
         }
         Direction opposite = orders.getDirection(order).getOpposite();
         costFloors = orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0
@@ -77,19 +75,14 @@ final class HomeBookings {
         return load;
     }
 
-    /** Finds the siblings' fills that share a slot with the order's remaining window but do not overlap it. */
-    private void loadWindow(Book book, int order, DeviceLoad load) {
+    private void loadWindow(Book book, int order) {
         OrderTable orders = book.orders;
         Horizon horizon = book.horizon;
         ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
         // The denials of a slot may be accrued just after its end.
-        long startSecond = Math.max(
+        startSecond = Math.max(
                 orders.getEarliestStart(order), Math.min(horizon.getTradingSecond(), horizon.getEndSecond(0) - 1));
-        firstSlot = horizon.getSlot(startSecond);
-        lastSlot = horizon.getSlot(orders.getDeadline(order) - 1);
-        wattsBeforeWindow = load.sumWattsInside(horizon.getStartSecond(firstSlot), startSecond);
-        wattsAfterWindow =
-                load.sumWattsInside(Math.max(startSecond, orders.getDeadline(order)), horizon.getEndSecond(lastSlot));
+        endSecond = orders.getDeadline(order);
     }
 
     private CostFloors loadCostFloors(Book book, int order, Direction opposite) {
@@ -133,10 +126,7 @@ final class HomeBookings {
 
     /** Returns the device's rating less its other orders' power in {@code slot}. The order must have siblings. */
     long getFreeRatingWatts(int slot) {
-        long siblingWatts = Objects.requireNonNull(siblingLoad).getWatts(slot)
-                - (slot == firstSlot ? wattsBeforeWindow : 0)
-                - (slot == lastSlot ? wattsAfterWindow : 0);
-        return ratingWatts - siblingWatts;
+        return ratingWatts - Objects.requireNonNull(siblingLoad).computePeakWatts(slot, startSecond, endSecond);
     }
 
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */

@@ -6,7 +6,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -79,7 +78,6 @@ class DelayedTradeTest {
     }
 
     @Test
-    @ExpectedFailure("the consecutive fills of one order are summed against the rating")
     void consecutiveFillsOfOneOrderLeaveTheRatingToItsSibling() {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         grid.enrolDevice(new Device("ev", "home", "feeder", DeviceKind.EV, 7000, 0, 3000));
