@@ -31,13 +31,13 @@ final class ReleasePlan {
             }
         }
         while (excessWh > 0) {
-            int fill = findCostliestKeptFill(schedule);
+            int fill = findCostliestKeptFill(schedule, orders.getMinWatts(order));
             if (fill < 0) {
                 break;
             }
             long keptWh = getKeptWh(fill);
             keepEnergy(schedule, fill, Math.max(0, keptWh - excessWh), orders.getMinWatts(order), keptWatts[fill]);
-            excessWh -= keptWh;
+            excessWh -= keptWh - getKeptWh(fill);
             releasing = true;
         }
         return releasing;
@@ -47,19 +47,32 @@ final class ReleasePlan {
         return schedule.getAmount(fill) > (long) orders.getMaxCost(order) * schedule.getEnergyWh(fill);
     }
 
-    /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. */
+    /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. Under another fill it keeps {@code minWatts}. */
     private void keepEnergy(Schedule schedule, int fill, long energyWh, int minWatts, int maxWatts) {
         keptSeconds[fill] = schedule.getSeconds(fill);
         keptWatts[fill] = (int) Units.computePowerWatts(energyWh, keptSeconds[fill]);
         if (keptWatts[fill] > 0 && keptWatts[fill] < minWatts) {
-            ShortFill kept = ShortFill.of(energyWh, minWatts, maxWatts, keptSeconds[fill]);
-            keptWatts[fill] = canShorten(schedule, fill) ? kept.watts() : 0;
+            ShortFill kept = keepsFillOnTop(schedule, fill)
+                    ? new ShortFill(minWatts, keptSeconds[fill])
+                    : ShortFill.of(energyWh, minWatts, maxWatts, keptSeconds[fill]);
+            keptWatts[fill] = kept.watts();
             keptSeconds[fill] = kept.seconds();
         }
     }
 
+    private boolean keepsFillOnTop(Schedule schedule, int fill) {
+        for (int other = fill + 1;
+                other < schedule.size() && schedule.getStart(other) < schedule.getEnd(fill);
+                other++) {
+            if (keptWatts[other] > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Part-slot fills never overlap, so a fill with another on top of it cannot become one. */
-    private static boolean canShorten(Schedule schedule, int fill) {
+    static boolean canShorten(Schedule schedule, int fill) {
         return fill + 1 == schedule.size() || schedule.getStart(fill + 1) >= schedule.getEnd(fill);
     }
 
@@ -76,11 +89,11 @@ final class ReleasePlan {
         }
     }
 
-    private int findCostliestKeptFill(Schedule schedule) {
+    private int findCostliestKeptFill(Schedule schedule, int minWatts) {
         int costliestFill = -1;
         long highestCost = Long.MIN_VALUE;
         for (int fill = 0; fill < schedule.size(); fill++) {
-            if (keptWatts[fill] > 0) {
+            if (keptWatts[fill] > (keepsFillOnTop(schedule, fill) ? minWatts : 0)) {
                 long cost = schedule.getAmount(fill) / Math.max(1, schedule.getEnergyWh(fill));
                 if (cost >= highestCost) {
                     highestCost = cost;

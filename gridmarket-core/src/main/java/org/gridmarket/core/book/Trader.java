@@ -131,10 +131,10 @@ final class Trader {
         return (int) reducedWatts;
     }
 
-    /** Releases all of a fill after its first {@code seconds}, and returns whether the headroom allowed that. */
+    /** Releases all of a fill after its first {@code seconds}, and returns whether the headroom and the fills on top allowed that. */
     boolean shorten(int order, int fill, int seconds) {
         int watts = schedule.getWatts(fill);
-        if (getReducibleWatts(order, fill, FillKind.RELEASE) < watts) {
+        if (getReducibleWatts(order, fill, FillKind.RELEASE) < watts || !ReleasePlan.canShorten(schedule, fill)) {
             return false;
         }
         int slot = horizon.getSlot(schedule.getStart(fill));

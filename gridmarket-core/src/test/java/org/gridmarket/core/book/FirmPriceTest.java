@@ -16,6 +16,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
@@ -42,6 +43,31 @@ class FirmPriceTest {
         assertThat(decision.filledWh()).isEqualTo(energyWh);
         assertThat(decision.sumAmounts()).isEqualTo((energyWh - 7000L) * ENERGY_PRICE);
         assertThat(grid.cancel("ev").sumAmounts()).isEqualTo((long) -energyWh * ENERGY_PRICE);
+        grid.finishAudit();
+    }
+
+    /** The seller relies on the first fill while the limit price excludes it, so a cheaper one goes on top. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 1700, 500})
+    void lowerEnergyKeepsTheRestOfAFillUnderAnother(int energyWh) {
+        grid.enrolDevice(new Device("ev", "home", "feeder", DeviceKind.EV, 10_000, 0, 2000));
+        grid.setLimits("feeder", 20_000, 0);
+        grid.place("ev", buy(3500));
+        grid.place("b", sell(3500));
+        grid.setPrice("feeder", 1, ENERGY_PRICE / 2);
+        grid.runPriceRounds();
+        long filledWh =
+                grid.amend("ev", buy(5000).withLimitPrice(ENERGY_PRICE / 2)).filledWh();
+        grid.amend("ev", buy(filledWh));
+        grid.cancel("b");
+        grid.setPrice("feeder", 1, 30 * ENERGY_PRICE);
+        grid.runPriceRounds();
+        assertThat(grid.getDevice("ev").orders().get(0).schedule()).hasSize(2);
+
+        RecordedEvent decision = grid.amend("ev", buy(energyWh));
+
+        assertThat(decision.filledWh()).isEqualTo(energyWh);
+        assertThat(decision.changes()).extracting(RecordedEvent.Change::kind).containsOnly(FillKind.RELEASE);
         grid.finishAudit();
     }
 
