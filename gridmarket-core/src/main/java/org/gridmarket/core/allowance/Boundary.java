@@ -164,14 +164,22 @@ public final class Boundary {
     }
 
     /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
-    public boolean allowsRelief(int row) {
+    public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
         return isOpen(row)
                 && isOpen(oppositeRow)
                 && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
                 && recoveryPhase == RecoveryPhase.NONE
-                && !capacity.hasExcess();
+                && (!capacity.hasExcess()
+                        || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
+                                <= 0);
+    }
+
+    /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
+    public long computeExcessWatts(int row, Allocator allocator) {
+        long capacityWatts = capacity.getWatts(row);
+        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
     }
 
     /** Returns the exposure up to which the market may sell or grant. */

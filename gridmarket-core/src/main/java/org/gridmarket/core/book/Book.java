@@ -39,6 +39,7 @@ final class Book {
     final DepthWait releaseWait = new DepthWait(this);
     final ReleaseCredits releaseCredits = new ReleaseCredits();
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
+    final ReliefReservations reliefReservations = new ReliefReservations(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
     final Offers offers;
@@ -260,6 +261,7 @@ final class Book {
                 quotes,
                 positions,
                 fillCloser,
+                reliefReservations,
                 slices,
                 depthWait,
                 changedRows,

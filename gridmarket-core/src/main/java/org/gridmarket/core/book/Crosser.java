@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -57,11 +58,21 @@ final class Crosser {
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
         for (; nextSlot >= 0 && !budget.isExhausted(); nextSlot = findSlot(nextSlot + 1)) {
             budget.consume(orders.getRowCount());
+            int oldNetWh = getNetWh(nextSlot);
             crossSlot(nextSlot);
+            if (getNetWh(nextSlot) != oldNetWh) {
+                // Each side rounds to whole Wh, and the difference can pass a tranche edge.
+                book.slices.recordTrade(nextSlot);
+                book.offers.refresh(nextSlot);
+            }
         }
         if (nextSlot < 0 && changedDuringSweep) {
             nextSlot = 0;
         }
+    }
+
+    private int getNetWh(int slot) {
+        return book.boundary.getRows().get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
     }
 
     private int findSlot(int firstSlot) {
@@ -256,7 +267,8 @@ final class Crosser {
         if (!orders.isQueued(order)
                 || book.isOverloaded(row)
                 || mayCurtailCrossed(row)
-                || orders.getLockedHomes().get(orders.getHome(order))
+                || book.reliefReservations.conflictsWithLock(order, slot)
+                || book.reliefReservations.sumLockedWh(order) > 0
                 || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(row) > orders.getMaxCost(order)) {
             return 0;

@@ -67,7 +67,7 @@ public final class Feeder implements Allocator {
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
-        reliefTrader = new ReliefTrader(book, trader, matcher, reliefQuoter, this::requestCurvesNow);
+        reliefTrader = new ReliefTrader(book, this, trader, matcher, reliefQuoter, this::requestCurvesNow);
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);

@@ -39,6 +39,9 @@ final class Matcher {
     /** The energy of the order being filled that waits for a balancing round. */
     private long waitingWh;
 
+    /** The energy of that order that a relief round has locked. */
+    private long lockedWh;
+
     /** The energy of that order in the current slot that waits, or that its limit price has stopped. */
     private long slotDemandWh;
 
@@ -102,6 +105,7 @@ final class Matcher {
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         waitingWh = 0;
+        lockedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
@@ -114,7 +118,7 @@ final class Matcher {
             collectSegments(order, slot);
             slotDemandWh = 0;
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order) - waitingWh;
+                long unfilledWh = orders.getUnfilledWh(order) - waitingWh - lockedWh;
                 if (!limited) {
                     fillSegment(order, segment, unfilledWh);
                 } else if (advanceWh > 0) {
@@ -150,7 +154,7 @@ final class Matcher {
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > waitingWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > waitingWh + lockedWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {

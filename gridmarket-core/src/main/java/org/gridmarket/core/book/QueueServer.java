@@ -82,8 +82,7 @@ final class QueueServer {
         int[] unlimitedRows = filterRows(openRows, row -> !book.offers.isLimitedByAdvanceShare(row));
         IntPredicate canBook = order -> orders.isQueued(order)
                 && orders.getDirection(order) == direction
-                && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows)
-                && !orders.getLockedHomes().get(orders.getHome(order));
+                && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
         book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);

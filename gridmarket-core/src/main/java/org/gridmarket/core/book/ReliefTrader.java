@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
@@ -34,6 +35,7 @@ final class ReliefTrader implements ReliefExecutor {
     private static final int MIN_SALE_SECONDS = 45;
 
     private final Book book;
+    private final Allocator allocator;
     private final OrderTable orders;
     private final Horizon horizon;
     private final Boundary boundary;
@@ -46,16 +48,23 @@ final class ReliefTrader implements ReliefExecutor {
     private boolean hasTraded;
 
     /** @param requestCurves makes the next tick rebuild the feeder's curves */
-    ReliefTrader(Book book, Trader trader, Matcher matcher, ReliefQuoter quoter, Runnable requestCurves) {
+    ReliefTrader(
+            Book book,
+            Allocator allocator,
+            Trader trader,
+            Matcher matcher,
+            ReliefQuoter quoter,
+            Runnable requestCurves) {
         this.matcher = matcher;
         this.book = book;
+        this.allocator = allocator;
         this.trader = trader;
         this.quoter = quoter;
         this.requestCurves = requestCurves;
         orders = book.orders;
         horizon = book.horizon;
         boundary = book.boundary;
-        reservations = new ReliefReservations(book);
+        reservations = book.reliefReservations;
     }
 
     @Override
@@ -194,7 +203,12 @@ final class ReliefTrader implements ReliefExecutor {
         }
 
         private long computeHeadroomWatts(int congestedRow) {
-            if (congestedRow < 0 || !(boundary.allowsRelief(congestedRow) || request.step() == ReliefStep.CLOSE)) {
+            if (local && request.step().isTrading()) {
+                // The sale alone can exceed a limit, so nothing may decline the purchase that follows in the same
+                // input.
+                return Long.MAX_VALUE;
+            }
+            if (congestedRow < 0 || !boundary.allowsRelief(congestedRow, allocator)) {
                 return 0;
             }
             if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {

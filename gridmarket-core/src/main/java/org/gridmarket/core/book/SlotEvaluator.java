@@ -59,6 +59,9 @@ final class SlotEvaluator {
         if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
         }
+        if (book.reliefReservations.conflictsWithLock(order, slot)) {
+            return Constraint.NO_HEADROOM;
+        }
         cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
         if (cost > getMaxCost(slot)) {
             return Constraint.LIMIT_PRICE;

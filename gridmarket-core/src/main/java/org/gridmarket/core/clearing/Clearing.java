@@ -82,7 +82,7 @@ public final class Clearing implements Allocator {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
         slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
-        escrow = new Escrow(boundary, children, sums);
+        escrow = new Escrow(boundary, children, sums, relief);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
         signals = new SignalWriter(boundary, quotes, children, sums, escrow, deadlocks);
@@ -281,17 +281,17 @@ public final class Clearing implements Allocator {
 
     /** Returns whether {@code row} is closed, and so costs nothing, or a recovery or a curtailment may wait for it. */
     private boolean isUrgent(int row) {
-        return !boundary.allowsRelief(row)
+        return !boundary.allowsRelief(row, this)
                 || escrow.isOverloaded(row)
                 || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
     }
 
     private void clearRow(int row) {
-        signals.clearRow(row, schedule.needsGrants(row) && !relief.isLocked(row));
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row));
     }
 
     private void grantRow(int row) {
-        if (!relief.isLocked(row)) {
+        if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
         }
     }

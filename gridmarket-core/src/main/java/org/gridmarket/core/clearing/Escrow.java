@@ -17,13 +17,15 @@ final class Escrow {
     private final Boundary boundary;
     private final Child[] children;
     private final CurveSums sums;
+    private final ReliefRouter relief;
     private final long[] allowances;
     private final long[] requests;
 
-    Escrow(Boundary boundary, Child[] children, CurveSums sums) {
+    Escrow(Boundary boundary, Child[] children, CurveSums sums, ReliefRouter relief) {
         this.boundary = boundary;
         this.children = children;
         this.sums = sums;
+        this.relief = relief;
         allowances = new long[children.length];
         requests = new long[children.length];
     }
@@ -74,7 +76,7 @@ final class Escrow {
                 ? boundary.getDeadlockLimit(row, drained, computeRequiredRelief(Horizon.toOppositeRow(row)))
                 : boundary.getTurnLimit(row, drained);
         if (grantUpTo(row, true, safeLimit, safeLimit)) {
-            grantUpTo(row, false, boundary.getTradingLimit(row), safeLimit);
+            grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }
     }
 
@@ -87,6 +89,9 @@ final class Escrow {
             allowances[index] = child.getAllowance(row);
             requests[index] = allowances[index];
             belowTarget |= child.getTarget(row) > allowances[index];
+            if (!floorsOnly && relief.hasReservation(child, row)) {
+                continue;
+            }
             long goal = floorsOnly ? child.getSummary(row, Summary.FLOOR) : child.getTarget(row);
             if (goal > allowances[index] && child.getLink().isFresh()) {
                 requests[index] = goal;

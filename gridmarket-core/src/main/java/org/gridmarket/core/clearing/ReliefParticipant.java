@@ -79,6 +79,22 @@ final class ReliefParticipant {
                                 new ReliefShare(child, part.watts(), part.priority(), part.minWatts(), part.cost()));
     }
 
+    /** Returns the headroom that the child's bids for {@code rowId} and its offers for {@code oppositeRowId} will take. */
+    long sumReservedWatts(long rowId, long oppositeRowId) {
+        return ReliefLot.findWatts(bidLots, rowId) + ReliefLot.findWatts(askLots, oppositeRowId);
+    }
+
+    /** Returns the allowance that the child has freed in a sale whose step is still running. */
+    long getSoldWatts(long rowId) {
+        return requested && hasResponse() && getResponse().step() == ReliefStep.SELL
+                ? ReliefLot.findWatts(getResponse().lots(), rowId)
+                : 0;
+    }
+
+    int getRoundDepth() {
+        return getRequest().depth();
+    }
+
     Stream<ReliefLot> streamReservedLots() {
         return Stream.concat(askLots.stream(), bidLots.stream());
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes relief steps at a parent: it divides each lot between the children, sends the allowance that they need with the
  * request, and sums their responses. While a round is open, its slots are <i>locked</i> against other grants and releases.
+ * Once it is overdue, as in a partition, grants resume for the headroom and the children that its reservations do not need.
  */
 final class ReliefRouter implements ReliefExecutor {
     private static final int STEP_TIMEOUT_MILLIS = 3000;
@@ -62,7 +63,59 @@ final class ReliefRouter implements ReliefExecutor {
         return !lockedRowIds.isEmpty()
                 && (lockedRowIds.contains(horizon.toRowId(row))
                         || lockedRowIds.contains(horizon.toRowId(Horizon.toOppositeRow(row))))
-                && boundary.allowsRelief(row);
+                && boundary.allowsRelief(row, clearing);
+    }
+
+    boolean blocksGrants(int row) {
+        return isLocked(row) && (!isOverdue() || hasUnforwardedTrade());
+    }
+
+    /** A step that can time out has done so by then, and the next one has begun. */
+    private boolean isOverdue() {
+        return horizon.getClock().getRealMillis() >= deadlineMillis + STEP_TIMEOUT_MILLIS;
+    }
+
+    /** Returns whether the market holds allowance that has arrived with a step, and so belongs to the round. */
+    private boolean hasUnforwardedTrade() {
+        Link link = boundary.getLink();
+        return link.hasReliefRequest()
+                && link.getIncomingRelief().call().step().isTrading()
+                && participantsById.values().stream().noneMatch(ReliefParticipant::isAwaited);
+    }
+
+    /** Returns whether {@code child} needs its unused capacity in {@code row} for the round. */
+    boolean hasReservation(Child child, int row) {
+        ReliefParticipant participant = lockedRowIds.isEmpty()
+                ? null
+                : participantsById.get(child.getLink().getPeerId());
+        return participant != null && sumReservedWatts(participant, row) > 0 && isLocked(row);
+    }
+
+    /** Returns the part of {@code limitWatts} that the round leaves to other grants in {@code row}. */
+    long limitGrants(int row, long limitWatts) {
+        if (!isLocked(row)) {
+            return limitWatts;
+        }
+        long unsoldWatts = limitWatts;
+        long unreservedWatts = boundary.getCapacity().getWatts(row);
+        for (ReliefParticipant participant : participantsById.values()) {
+            unsoldWatts -= participant.getSoldWatts(horizon.toRowId(row));
+            // In its own round, the market's sellers and buyers make room for each other.
+            unreservedWatts -=
+                    participant.getRoundDepth() == boundary.getDepth() ? 0 : sumReservedWatts(participant, row);
+        }
+        return Math.min(unsoldWatts, unreservedWatts);
+    }
+
+    private long sumReservedWatts(ReliefParticipant participant, int row) {
+        return participant.sumReservedWatts(horizon.toRowId(row), horizon.toRowId(Horizon.toOppositeRow(row)));
+    }
+
+    @Override
+    public void expireLocks() {
+        if (isOverdue()) {
+            invalidateLockedRows();
+        }
     }
 
     @Override
@@ -167,7 +220,7 @@ final class ReliefRouter implements ReliefExecutor {
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
-            if (row >= 0 && boundary.allowsRelief(row)) {
+            if (row >= 0 && boundary.allowsRelief(row, clearing)) {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }
@@ -276,7 +329,7 @@ final class ReliefRouter implements ReliefExecutor {
                 && (request.step() != ReliefStep.SELL
                         || request.lots().stream()
                                 .mapToInt(lot -> horizon.findTradingRow(lot.rowId()))
-                                .noneMatch(row -> row >= 0 && boundary.allowsRelief(row)));
+                                .noneMatch(row -> row >= 0 && boundary.allowsRelief(row, clearing)));
     }
 
     @Override
@@ -306,7 +359,7 @@ final class ReliefRouter implements ReliefExecutor {
         return request.step() == ReliefStep.RECALL ? request.lots() : request.sumResponses(executedLots);
     }
 
-    private void closeRound() {
+    private void invalidateLockedRows() {
         for (long rowId : lockedRowIds) {
             int row = horizon.findTradingRow(rowId);
             if (row >= 0) {
@@ -314,6 +367,10 @@ final class ReliefRouter implements ReliefExecutor {
                 clearing.invalidate(Horizon.toOppositeRow(row));
             }
         }
+    }
+
+    private void closeRound() {
+        invalidateLockedRows();
         lockedRowIds.clear();
         removeClosedParticipants();
         quotes.invalidate();

@@ -319,10 +319,8 @@ final class Market {
         context.output.onSettled(row);
     }
 
-    /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
     long computeExcessWatts(int row) {
-        long capacityWatts = boundary.getCapacity().getWatts(row);
-        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+        return boundary.computeExcessWatts(row, allocator);
     }
 
     private void confirmChanges() {

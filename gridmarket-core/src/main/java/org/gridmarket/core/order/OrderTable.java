@@ -1,7 +1,6 @@
 package org.gridmarket.core.order;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
@@ -73,7 +72,6 @@ public final class OrderTable {
     private final Table orders = new Table(0, COLUMN_COUNT);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
-    private final BitSet lockedHomes = new BitSet();
     private final OrderIndex index = new OrderIndex();
     private int firstFreeRow = NONE;
     private int liveCount;
@@ -300,11 +298,6 @@ public final class OrderTable {
                 MAX_COST,
                 terms.hasLimitPrice() ? getDirection(order).getSign() * terms.limitPrice() : Integer.MAX_VALUE);
         countLiveEnergy(order, 1);
-    }
-
-    /** Returns the homes that only the open relief round may fill. That round's state writes and stores the set. */
-    public BitSet getLockedHomes() {
-        return lockedHomes;
     }
 
     public OrderTerms getTerms(int order) {

@@ -205,7 +205,7 @@ public final class ReliefCoordinator {
             if (row >= 0
                     && Horizon.toDirection(row) == congestedDirection
                     && quote.isCrossed()
-                    && boundary.allowsRelief(row)) {
+                    && boundary.allowsRelief(row, allocator)) {
                 long excessWatts = executor.getExcessWatts(row);
                 if (excessWatts > 0
                         && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
@@ -222,7 +222,7 @@ public final class ReliefCoordinator {
         List<ReliefQuote> publishedQuotes = new ArrayList<>();
         for (ReliefQuote quote : quotes) {
             int row = horizon.findTradingRow(quote.rowId());
-            if (row >= 0 && boundary.isAncestorBinding(row) && boundary.allowsRelief(row)) {
+            if (row >= 0 && boundary.isAncestorBinding(row) && boundary.allowsRelief(row, allocator)) {
                 publishedQuotes.add(quote.limitWatts(getSpareWatts(Horizon.toOppositeRow(row)), getSpareWatts(row)));
             }
         }

@@ -30,7 +30,7 @@ public interface ReliefExecutor {
     /** Returns whether an order of the subtree is locked for a slot that can still trade. */
     boolean hasLocks();
 
-    /** Releases the locks whose slot has ended. */
+    /** Releases the locks whose slot has ended, and those of an overdue round that no reservation needs. */
     default void expireLocks() {}
 
     /** Returns what {@code request} executed, or null while it is running. */

@@ -155,17 +155,17 @@ public final class FeederSlices {
     }
 
     /** Updates the slot's prices after a trade beyond its flat limit. The caller refreshes what depends on them. */
-    void recordTrade(int slot) {
-        changedSlots.set(slot);
-        refreshSlot(slot, Boundary.PriceListener.NONE);
+    public void recordTrade(int slot) {
+        if (hasEdges(slot)) {
+            changedSlots.set(slot);
+            refreshSlot(slot, Boundary.PriceListener.NONE);
+        }
     }
 
     /** Records one side of a relief trade, after it has moved the net import. */
     void recordRelief(int slot, long importWh) {
         reliefLoads.addTrade(horizon.toEpochSlot(slot), boundary.isRoot() ? 0 : importWh);
-        if (hasEdges(slot)) {
-            recordTrade(slot);
-        }
+        recordTrade(slot);
     }
 
     /** Requests a repairing round for the relief that the feeder has traded. The other side must have traded or given up. */

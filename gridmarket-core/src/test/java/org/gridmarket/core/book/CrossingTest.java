@@ -7,6 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Direction;
@@ -19,6 +24,7 @@ import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 import org.junit.jupiter.api.Test;
@@ -59,6 +65,36 @@ class CrossingTest {
         placeOrder(feeder, "seller", Side.SELL, ENERGY_PRICE);
         feeder.allocate();
         assertThat(filledDeviceIds).containsExactly("seller", "buyer");
+    }
+
+    /** The tranche edge is at a net import of 0. The crossing sells 501 Wh and buys 500 Wh, which lowers that from 1 Wh to 0. */
+    @Test
+    void priceFollowsTheRoundingOfACrossing() {
+        TestGrid grid = new GridBuilder()
+                .addNode("feeder", null, 30_000, 10_000)
+                .addDevices("feeder", "a", "b", "c")
+                .addSetup(new Operation.SetMargin("feeder", 10_000))
+                .addSetup(new Operation.SetBaseLoad("feeder", List.of(new BaseLoad(TestGrid.toSlotMillis(1), 10_000))))
+                .build();
+        grid.publishSupply(
+                "feeder",
+                TestGrid.toSlotMillis(1),
+                TestGrid.toSlotMillis(2),
+                new Tranche(1000, 10_000),
+                new Tranche(30_000, 100_000));
+        grid.runPriceRounds();
+        grid.place("a", TestOrder.buy(501));
+        grid.place("b", TestOrder.sell(500).withPower(1001));
+        grid.setLimits("feeder", 20_001, 0);
+        grid.runPriceRounds();
+        grid.amend("a", TestOrder.buy(2000).withPower(2003));
+        grid.amend("b", TestOrder.sell(1001));
+        grid.runPriceRounds();
+        assertThat(List.of(grid.sumEnergyWh("a"), -grid.sumEnergyWh("b"))).containsOnly(1001L);
+        grid.setLimits("feeder", 20_001, 10_000);
+
+        assertThat(grid.place("c", TestOrder.sell(1).withLimitPrice(20_000)).filledWh())
+                .isZero();
     }
 
     private static void placeOrder(Feeder feeder, String deviceId, Side side, int limitPrice) {

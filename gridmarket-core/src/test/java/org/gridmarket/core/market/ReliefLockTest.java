@@ -20,6 +20,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.ServiceLevel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -155,6 +156,86 @@ class ReliefLockTest {
         grid.runTicks(TICKS_PER_MINUTE / 2);
 
         assertThat(List.of(sumPremiums(grid, "buyer"), -sumPremiums(grid, "c"))).containsOnly(5000L * PREMIUM_PRICE);
+    }
+
+    /** "b" frees allowance of the cut-off feeder in slot 2, which the buyer needs beside its relief in slot 1. */
+    @Test
+    void lockedOrderFillsItsOtherSlotsDuringAPartition() {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree(0);
+                    grid.place("b", buy(5000).withSlots(2, 2));
+                    grid.runPriceRounds();
+                    grid.amend("buyer", buy(8000).withSlots(1, 2));
+                    grid.runPriceRounds();
+                    return grid;
+                },
+                grid -> {
+                    grid.getNetwork().isolateMarket("left");
+                    grid.runPriceRounds();
+                    grid.cancel("b");
+                    grid.runPriceRounds();
+                    assertThat(grid.getFlowWatts("left", 2)).isGreaterThan(5900);
+                    grid.getNetwork().clearFaults();
+                });
+    }
+
+    /** The first order would take the locked device's rating, and the second would raise its cost floor above the ask. */
+    @Test
+    void lockedHomesPlaceOrdersDuringAPartition() {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+            grid.getNetwork().isolateMarket("substation");
+            grid.runPriceRounds();
+            grid.amend("a", buy(4000));
+            grid.submit("buyer", Action.PLACE, "second", buy(500).withPower(1000), Command.NO_QUOTE);
+            grid.submit("c", Action.PLACE, "second", buy(500), Command.NO_QUOTE);
+            grid.getNetwork().clearFaults();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "substation"})
+    void allowanceMovesBetweenOtherFeedersWhileASellerIsCutOff(String parentId) {
+        for (int tickCount = 1; tickCount <= 2 * ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                    .addNode("holder", parentId, 100_000)
+                    .addNode("taker", parentId, 100_000)
+                    .addDevices("holder", "e")
+                    .addDevices("taker", "f")
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(6)
+                    .build();
+            for (String deviceId : List.of("e", "b")) {
+                grid.place(deviceId, buy(5000));
+                grid.runPriceRounds();
+            }
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("right");
+
+            grid.place("f", buy(2000).withLevel(ServiceLevel.GOLD).withLimitPrice(ENERGY_PRICE));
+            grid.runPriceRounds();
+            grid.amend("e", buy(3000));
+            grid.runTicks(TICKS_PER_MINUTE / 4);
+
+            assertThat(grid.sumEnergyWh("f")).as("tickCount %d", tickCount).isEqualTo(2000);
+            grid.getNetwork().clearFaults();
+            grid.runTicks(TICKS_PER_MINUTE / 4);
+            assertThat(sumPremiums(grid, "b")).isPositive().isEqualTo(-sumPremiums(grid, "c"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void curtailmentInAnotherSlotLeavesThePremiumFunded(String nodeId) {
+        assertPremiumIsFunded(
+                () -> {
+                    TestGrid grid = createCongestedTree();
+                    grid.place("b", buy(2000).withSlots(3, 3));
+                    grid.runPriceRounds();
+                    return grid;
+                },
+                grid -> grid.apply(new Operation.SetLimit(nodeId, toSlotMillis(3), toSlotMillis(4), 1000, 10_000)));
     }
 
     @Test

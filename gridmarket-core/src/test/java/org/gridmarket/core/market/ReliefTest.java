@@ -170,6 +170,24 @@ class ReliefTest {
         assertThat(sumFilledWh(grid, "d")).isEqualTo(4000);
     }
 
+    /** With no capacity above them, the offsetting fills of slot 5 cannot be curtailed in turns. */
+    @Test
+    void pendingChangeInAnotherSlotDoesNotStopRelief() {
+        TestGrid grid = createCongestedTree(4);
+        placeInSlot(grid, "e", buy(2000), 5);
+        placeInSlot(grid, "d", sell(2000), 5);
+        for (String nodeId : List.of("substation", "left")) {
+            grid.apply(new Operation.SetLimit(nodeId, TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 0, 0));
+            grid.runPriceRounds();
+        }
+
+        grid.place("c", sell(5000).withLimitPrice(ASK_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("left").excessWatts()).isPositive();
+        assertThat(sumAmounts(grid, "b")).isEqualTo(5000L * ASK_PRICE);
+    }
+
     @Test
     void holdbackAloneBuysNoRelief() {
         TestGrid grid = describeTree("left", 1).useDefaultPolicy().build();
