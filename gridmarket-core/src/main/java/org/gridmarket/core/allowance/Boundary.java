@@ -163,6 +163,16 @@ public final class Boundary {
         return getRentLevel(row) == Summary.RENT_LEVEL_COUNT - 1;
     }
 
+    /** Returns whether an ancestor binds even without the {@link Summary#OVERSIZED} demand. */
+    public boolean isAncestorRationing(int row) {
+        return isAncestorBinding(row) && (rows.get(row, Row.TERMS) & Signal.OVERSIZED_ONLY) == 0;
+    }
+
+    /** Returns the flow that this market could reach if no other market sold any more. */
+    public int getMaxFlow(int row) {
+        return Math.min(getOwnLimit(row), Signal.toggleMaxAllowance(link.getIncoming(row, Signal.MAX_ALLOWANCE)));
+    }
+
     /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
     public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);

@@ -7,7 +7,7 @@ public final class Curve {
     public static final int COLUMN_COUNT = Summary.RELEASED;
 
     private static final int[] DEADBAND_COLUMNS = {
-        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY, Summary.POSITION
+        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY, Summary.POSITION, Summary.OVERSIZED
     };
 
     private final long[] columns = new long[COLUMN_COUNT];
@@ -66,6 +66,8 @@ public final class Curve {
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
         columns[Summary.LOWEST_FLOOR] = boundary.capLowestFloor(row, columns[Summary.LOWEST_FLOOR]);
+        long cappedWatts = Math.max(0, columns[Summary.BAND_POINTS] - ceilingWatts);
+        columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);
         for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }

@@ -14,8 +14,11 @@ public final class Signal {
     /** Identifies the last time that {@link #OVERLOADED} stopped the child's sales, or is 0 if it has never allowed any. */
     public static final int STOP_VERSION = 4;
 
+    /** The {@linkplain #toggleMaxAllowance encoded} allowance that the ancestors' limits leave beside all other floors. */
+    public static final int MAX_ALLOWANCE = 5;
+
     static final int VERSION_2_COLUMN_COUNT = 4;
-    static final int COLUMN_COUNT = 5;
+    static final int COLUMN_COUNT = 6;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
@@ -32,9 +35,17 @@ public final class Signal {
     /** The flag in {@link #TERMS} that extends {@link #MANDATORY} to a negative target. Otherwise the cut ends at zero. */
     public static final int BELOW_ZERO = 1 << 13;
 
+    /** The flag in {@link #TERMS} that says that no ancestor would bind without the {@link Summary#OVERSIZED} demand. */
+    public static final int OVERSIZED_ONLY = 1 << 14;
+
     private static final int OPEN = 1;
 
     private Signal() {}
+
+    /** Encodes or decodes {@link #MAX_ALLOWANCE}, so that an empty column means {@link Integer#MAX_VALUE}. */
+    public static int toggleMaxAllowance(int value) {
+        return value ^ Integer.MAX_VALUE;
+    }
 
     /**
      * Packs the terms of an open slot.

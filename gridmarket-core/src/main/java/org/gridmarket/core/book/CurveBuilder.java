@@ -40,6 +40,9 @@ final class CurveBuilder {
     /** The boundary values from which each row was last built. */
     private final Table inputs;
 
+    /** The maximum flow from which each row was last built. */
+    private final Table maxFlows;
+
     private boolean reviewing;
 
     CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter) {
@@ -52,6 +55,7 @@ final class CurveBuilder {
         deviceRequests = book.workspace.deviceRequests;
         curve = book.workspace.curve;
         inputs = new Table(horizon.getRowCount(), 2);
+        maxFlows = new Table(horizon.getRowCount(), 1);
     }
 
     /** Makes the next {@link #publishCurves} write every row exactly. */
@@ -166,6 +170,7 @@ final class CurveBuilder {
         return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
                 || hasNewLimit(row)
+                || (book.hasReportedQueue(row) && maxFlows.get(row, 0) != book.boundary.getMaxFlow(row))
                 || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
@@ -175,10 +180,14 @@ final class CurveBuilder {
         book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
         long queuedWh = 0;
         int rankedSlotCount = horizon.countRankedSlots();
+        long minUnsoldWatts = Long.MAX_VALUE;
         boolean waiting = orders.isAnyWaiting(direction);
         for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             book.workspace.topCosts[slot] =
                     book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentCurve.TOP_LEVEL);
+            if (slot >= rankedSlotCount) {
+                minUnsoldWatts = Math.min(minUnsoldWatts, reliefQuoter.getUnsoldWatts(Horizon.toRow(slot, direction)));
+            }
         }
         if (orders.getQueuedCount(direction) * 8 > orders.getRowCount()) {
             book.prefetchOrdersAndSchedules();
@@ -193,7 +202,7 @@ final class CurveBuilder {
             if (orders.isFirstSibling(order) && orders.getDirection(order) == direction) {
                 IntList queuedOrders = deviceRequests.startDevice(book, order);
                 for (int index = 0; index < queuedOrders.size(); index++) {
-                    addOrder(ranker, queuedOrders.getInt(index), slots, rankedSlotCount);
+                    addOrder(ranker, queuedOrders.getInt(index), slots, rankedSlotCount, minUnsoldWatts);
                 }
             }
         }
@@ -202,7 +211,8 @@ final class CurveBuilder {
     }
 
     /** An order requests all the power it can use in a ranked slot. Further ahead, its energy is spread evenly. */
-    private void addOrder(AllocationPolicy.Ranker ranker, int order, BitSet slots, int rankedSlotCount) {
+    private void addOrder(
+            AllocationPolicy.Ranker ranker, int order, BitSet slots, int rankedSlotCount, long minUnsoldWatts) {
         int endSlot = book.getEndSlot(order);
         int slot = horizon.getSlot(book.getWindowStart(order));
         int rankedEndSlot = Math.min(endSlot, rankedSlotCount);
@@ -210,6 +220,9 @@ final class CurveBuilder {
             addRankedRequests(ranker, order, slots, slot, rankedEndSlot);
             slot = rankedEndSlot;
         }
+        // As in a ranked slot, a few seconds at either end of the window are no demand.
+        slot += slot < endSlot && book.getCoveredSeconds(order, slot) < Matcher.MIN_REQUEST_SECONDS ? 1 : 0;
+        endSlot -= slot < endSlot && book.getCoveredSeconds(order, endSlot - 1) < Matcher.MIN_REQUEST_SECONDS ? 1 : 0;
         long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
         if (slot >= endSlot || windowSeconds <= 0 || orders.isBelowMinimum(order, orders.getUsableWatts(order))) {
             return;
@@ -217,7 +230,9 @@ final class CurveBuilder {
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
         int maxCost = orders.getMaxCost(order);
-        if (orders.hasSiblings(order) || orders.getFilledWh(order) > 0) {
+        if (orders.hasSiblings(order)
+                || orders.getFilledWh(order) > 0
+                || orders.getMinWatts(order) > Math.max(1, minUnsoldWatts)) {
             addSpreadRequests(ranker, order, slots, slot, watts);
             return;
         }
@@ -247,6 +262,7 @@ final class CurveBuilder {
                 addRequest(ranker, order, slot, watts);
             } else {
                 demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+                countOversized(order, slot, watts);
             }
         }
     }
@@ -285,6 +301,13 @@ final class CurveBuilder {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
             int rank = book.yieldsPartSlot(order, row) ? YIELDING_RANK : ranker.computeRank(order);
             demand.addRanked(slot, rank, (int) watts);
+            countOversized(order, slot, watts);
+        }
+    }
+
+    private void countOversized(int order, int slot, long watts) {
+        if (reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)))) {
+            demand.addOversized(slot, watts);
         }
     }
 
@@ -316,7 +339,11 @@ final class CurveBuilder {
         }
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
-        reliefQuoter.setExcessWatts(row, curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row));
+        curve.add(Summary.OVERSIZED, demand.getOversizedWatts(slot));
+        reliefQuoter.setExcessWatts(
+                row,
+                curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row),
+                demand.getOversizedWatts(slot));
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));
@@ -332,6 +359,7 @@ final class CurveBuilder {
         }
         curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
+        maxFlows.set(row, 0, book.boundary.getMaxFlow(row));
     }
 
     /**
@@ -357,10 +385,14 @@ final class CurveBuilder {
 
     void closeSlot() {
         inputs.shiftRows(Horizon.ROWS_PER_SLOT);
+        maxFlows.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
     void transfer(Codec codec) {
         inputs.transfer(codec);
         reviewing = codec.transfer(reviewing);
+        if (codec.getVersion() > 2) {
+            maxFlows.transfer(codec);
+        }
     }
 }

@@ -15,7 +15,7 @@ import org.gridmarket.core.view.Explanation;
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
 final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
-    private static final int MIN_REQUEST_SECONDS = 36;
+    static final int MIN_REQUEST_SECONDS = 36;
 
     /** An order pays a supply spread of up to 4p per kWh to fill at its command, and in total between 25p and GBP 1. */
     private static final long COMMAND_SPREAD_PER_WH = 4000;
@@ -471,9 +471,7 @@ final class Matcher {
     private long computeNeededWatts(int order, int slot) {
         long start = getWindowStart(order, slot);
         long end = getWindowEnd(order, slot);
-        if (end - start < MIN_REQUEST_SECONDS
-                || Units.computeEnergyWh(homeBookings.getMaxWatts(slot), end - start) == 0
-                || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
             return 0;
         }
         // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.
@@ -492,7 +490,10 @@ final class Matcher {
         int lowestWatts = neededWh == orders.getUnfilledWh(order)
                 ? heldWatts
                 : findLowestWatts(order, slot, start, end, heldWatts);
-        return Math.max(0, Math.min(completeWatts - heldWatts, homeBookings.getMaxWatts(slot) - lowestWatts));
+        int maxWatts = homeBookings.getMaxWatts(slot);
+        boolean addsWholeWh =
+                Units.computeEnergyWh(maxWatts, end - start) > Units.computeEnergyWh(lowestWatts, end - start);
+        return addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
     }
 
     /**

@@ -17,6 +17,9 @@ final class QueuedDemand {
 
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
 
+    /** By slot, the {@link Summary#OVERSIZED} part of the demand that accepts any rent. */
+    private final long[] oversizedWatts = new long[Horizon.MAX_SLOT_COUNT];
+
     /** By slot, the least power on which a request can start, or 0. */
     private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
@@ -31,6 +34,7 @@ final class QueuedDemand {
             Arrays.fill(watts, 0, slotCount, 0);
         }
         Arrays.fill(releaseWatts, 0, slotCount, 0);
+        Arrays.fill(oversizedWatts, 0, slotCount, 0);
         Arrays.fill(minStepWatts, 0, slotCount, 0);
         rankedRequests.clear();
     }
@@ -61,6 +65,14 @@ final class QueuedDemand {
 
     void addRelease(int slot, long watts) {
         releaseWatts[slot] += watts;
+    }
+
+    void addOversized(int slot, long watts) {
+        oversizedWatts[slot] += watts;
+    }
+
+    long getOversizedWatts(int slot) {
+        return oversizedWatts[slot];
     }
 
     void addStep(int slot, int watts) {

@@ -39,8 +39,14 @@ final class ReliefQuoter {
     /** By row, the demand above the feeder's own limit. */
     private final Table excessWatts;
 
+    /** The rows that would have no such excess without the {@linkplain #isOversized oversized} orders. */
+    private final BitSet oversizedRows = new BitSet();
+
     // The inputs and the result of the last scan.
     private final BitSet congestedRows = new BitSet();
+    /** The congested rows in which no limit would bind without the oversized orders. */
+    private final BitSet unrationedRows = new BitSet();
+
     private List<Long> offeredRowIds = List.of();
     private List<ReliefQuote> quotes = List.of();
 
@@ -58,15 +64,45 @@ final class ReliefQuoter {
         return excessWatts.get(row, 0);
     }
 
+    /** Sets the excess, to which oversized orders contribute {@code oversizedWatts}. */
+    void setExcessWatts(int row, long watts, long oversizedWatts) {
+        oversizedRows.set(row, watts > 0 && watts <= oversizedWatts);
+        setExcessWatts(row, watts);
+    }
+
     void setExcessWatts(int row, long watts) {
         excessWatts.set(row, 0, IntegerMath.saturate(Math.max(0, watts)));
         updateCongestion(row);
     }
 
+    /** Returns the most headroom that the feeder's queue can get in {@code row} without relief. */
+    long getUnsoldWatts(int row) {
+        return boundary.getMaxFlow(row) - book.positions.getFloor(row);
+    }
+
+    /** Returns whether only relief can give the order its minimum power. If that may be so, the workspace must hold its schedule. */
+    boolean isOversized(int order, int row) {
+        if (orders.getMinWatts(order) == 0) {
+            return false;
+        }
+        long unsoldWatts = Math.max(1, getUnsoldWatts(row));
+        return orders.getMinWatts(order) > unsoldWatts
+                && matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row)) > unsoldWatts;
+    }
+
+    /** Returns whether only oversized orders congest {@code row}, and so leave its headroom to {@code order}. */
+    boolean fitsWithoutRelief(int order, int row) {
+        return unrationedRows.get(row) && !isOversized(order, row);
+    }
+
     /** Notes that the boundary of {@code row} changed. */
     void updateCongestion(int row) {
-        if (congestedRows.get(row) != (getExcessWatts(row) > 0 || boundary.isAncestorBinding(row))) {
-            congestedRows.flip(row);
+        boolean congested = getExcessWatts(row) > 0 || boundary.isAncestorBinding(row);
+        boolean unrationed =
+                congested && (getExcessWatts(row) == 0 || oversizedRows.get(row)) && !boundary.isAncestorRationing(row);
+        if (congested != congestedRows.get(row) || unrationed != unrationedRows.get(row)) {
+            congestedRows.set(row, congested);
+            unrationedRows.set(row, unrationed);
             invalidateQuotes();
         }
     }
@@ -157,7 +193,7 @@ final class ReliefQuoter {
             int rank = neededWh > 0 ? ranker.computeRank(order) : 0;
             for (int row = rows.nextSetBit(0); neededWh > 0 && row >= 0; row = rows.nextSetBit(row + 1)) {
                 long watts = computeWatts(order, row, getEnergyCost(row), neededWh, Long.MAX_VALUE);
-                if (watts > 0) {
+                if (watts > 0 && !fitsWithoutRelief(order, row)) {
                     long rowId = horizon.toRowId(row);
                     quotesByRowId.merge(
                             rowId,
@@ -239,8 +275,7 @@ final class ReliefQuoter {
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot && neededWh > 0; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (!congestedRows.get(row)
-                    && !reliefRows.get(row)
+            if (((!congestedRows.get(row) && !reliefRows.get(row)) || fitsWithoutRelief(order, row))
                     && boundary.isOpen(row)
                     && getEnergyCost(row) <= orders.getMaxCost(order)) {
                 long freeWatts = Math.max(0, boundary.getOwnLimit(row) - book.positions.getFloor(row));
@@ -275,6 +310,8 @@ final class ReliefQuoter {
     void closeSlot() {
         excessWatts.shiftRows(Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(congestedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(oversizedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(unrationedRows, Horizon.ROWS_PER_SLOT);
     }
 
     void transfer(Codec codec) {
@@ -283,6 +320,10 @@ final class ReliefQuoter {
         codec.transferBits(congestedRows);
         offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
         quotes = ReliefQuote.transferQuotes(codec, quotes);
+        if (codec.getVersion() > 2) {
+            codec.transferBits(oversizedRows);
+            codec.transferBits(unrationedRows);
+        }
         if (codec.getVersion() == 2) {
             // Skips the suspended homes, and the home, row and power of each counted bid.
             codec.transferMap(new TreeMap<Long, Long>(), 0L, unused -> codec.transfer(0L));

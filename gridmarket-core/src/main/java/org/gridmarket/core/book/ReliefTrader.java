@@ -307,6 +307,9 @@ final class ReliefTrader implements ReliefExecutor {
                 if (watts > 0 && !(local && trading)) {
                     watts = quoter.computeWatts(order, row, getOrderCost(lot), remainingWh, watts);
                 }
+                if (!selling && !trading && quoter.fitsWithoutRelief(order, row)) {
+                    continue;
+                }
                 int minWatts = matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row));
                 if (watts >= minWatts
                         && (selling || trading || computeBuyerCost(order, lot) == computeFundingCost(lot))) {

@@ -65,6 +65,14 @@ final class Child {
         link.setOutgoing(row, Signal.TERMS, terms);
     }
 
+    /** Signals the floor plus {@code unsoldWatts}. A value that separates no orders is left out, which saves its messages. */
+    void setMaxAllowance(int row, long unsoldWatts) {
+        long watts = getSummary(row, Summary.FLOOR) + unsoldWatts;
+        boolean separates = unsoldWatts > 0 && watts < getSummary(row, Summary.CAPACITY);
+        link.setOutgoing(
+                row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
+    }
+
     boolean isStopped(int row) {
         return (link.getOutgoing(row, Signal.TERMS) & Signal.OVERLOADED) != 0;
     }

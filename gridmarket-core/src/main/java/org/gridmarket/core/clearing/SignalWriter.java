@@ -63,7 +63,7 @@ final class SignalWriter {
         int terms = computeTerms(row, sum);
         long curtailmentLimit = escrow.getCurtailmentLimit(row);
         boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit
-                        && (hasCurtailmentCause(row, curtailmentLimit) || mustCurtailAll(Horizon.toOppositeRow(row))))
+                        && (hasCurtailmentCause(row, curtailmentLimit) || isAwaitedByOverload(row)))
                 || isCurtailmentUnfinished(row, curtailmentLimit);
         if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
@@ -82,8 +82,10 @@ final class SignalWriter {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
 
+        long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
         for (int index = 0; index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
+            children[index].setMaxAllowance(row, unsoldWatts);
             children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
         }
     }
@@ -108,11 +110,28 @@ final class SignalWriter {
                 || escrow.sumAllowances(row) > limit;
     }
 
+    /**
+     * Returns whether a cut for a negative capacity in the opposite row waits for headroom in {@code row}. An order lasts as long as
+     * that cut. Otherwise it could be lifted each time just before the child gets the grant that it needs.
+     */
+    private boolean isAwaitedByOverload(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long oppositeLimit = escrow.getCurtailmentLimit(oppositeRow);
+        return mustCurtailAll(oppositeRow)
+                || (oppositeLimit < 0
+                        && hasMandatoryTargets(row)
+                        && isCurtailmentUnfinished(oppositeRow, oppositeLimit));
+    }
+
     /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
     private boolean isCurtailmentUnfinished(int row, long limit) {
+        return hasMandatoryTargets(row) && escrow.sumAllowances(row) > limit;
+    }
+
+    private boolean hasMandatoryTargets(int row) {
         for (Child child : children) {
             if (child.isTargetMandatory(row)) {
-                return escrow.sumAllowances(row) > limit;
+                return true;
             }
         }
         return false;
@@ -142,6 +161,12 @@ final class SignalWriter {
                 : openLevelCount < boundary.getOpenLevelCount(row);
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+        if (rentLevel == RentCurve.TOP_LEVEL
+                && !boundary.isAncestorRationing(row)
+                && (boundary.isAncestorBinding(row) || sum.get(Summary.OVERSIZED) > 0)
+                && sum.get(Summary.BAND_POINTS) - sum.get(Summary.OVERSIZED) <= ownLimit) {
+            terms |= Signal.OVERSIZED_ONLY;
+        }
         if (escrow.isOverloaded(row)) {
             terms |= mustCurtailAll(row) ? Signal.OVERLOADED | Signal.CURTAIL_ALL : Signal.OVERLOADED;
         }

@@ -9,6 +9,7 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
@@ -109,6 +110,23 @@ class FirmFlowTest {
 
         assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
         assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(3000);
+    }
+
+    @Test
+    @ExpectedFailure("gold stays curtailed in place of the offset bronze of a feeder that was cut off")
+    void goldIsNotCurtailedInPlaceOfBronzeOnACutOffFeeder() {
+        TestGrid grid = createTreeWithOffsetBronze();
+        grid.place("a", buy(3500).withLevel(ServiceLevel.GOLD));
+        grid.setLimits("substation", 7000, 300_000);
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("right");
+        grid.setLimits("substation", 3000, 300_000);
+        grid.runPriceRounds();
+
+        grid.getNetwork().clearFaults();
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
     }
 
     @Test

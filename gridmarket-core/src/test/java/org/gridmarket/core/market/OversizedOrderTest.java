@@ -1,0 +1,116 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order that cannot take the headroom below a limit of 8 kW makes no other order pay for relief. */
+class OversizedOrderTest {
+    private static final int SLOT = 10;
+    private static final int RENT = 2000;
+
+    /** Holdback keeps part of the bronze order queued. Its first fill leaves less than 8 kW. */
+    @ParameterizedTest
+    @CsvSource({
+        "left, a, 22000, BUY",
+        "left, a, 22000, SELL",
+        "left, a, 8000, BUY",
+        "substation, a, 8000, BUY",
+        "substation, c, 8000, BUY",
+        "substation, c, 22000, BUY",
+        "gsp, c, 22000, SELL"
+    })
+    void orderThatFitsBuysNoRelief(String bindingId, String deviceId, int fixedWatts, Side side) {
+        int sign = side.getDirection().getSign();
+        TestGrid grid = createTree(bindingId, fixedWatts);
+        placeOrder(grid, "fixed", createOrder(side, fixedWatts));
+        placeOrder(grid, deviceId, createOrder(side, 7000));
+
+        placeOrder(
+                grid,
+                "b",
+                createOrder(side == Side.BUY ? Side.SELL : Side.BUY, 7000).withLimitPrice(ENERGY_PRICE + sign * RENT));
+        grid.advanceThroughGates(SLOT);
+
+        assertThat(grid.sumEnergyWh("b")).isZero();
+        assertThat(grid.sumEnergyWh(deviceId)).isEqualTo(sign * 3500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void oversizedOrderBuysItsOwnRelief(String bindingId) {
+        TestGrid grid = createTree(bindingId, 7000);
+        grid.setLimits(bindingId, 2, 8000);
+        placeOrder(grid, "a", createOrder(Side.BUY, 2));
+        placeOrder(grid, "fixed", createOrder(Side.BUY, 7000));
+
+        placeOrder(grid, "b", createOrder(Side.SELL, 7000).withLimitPrice(ENERGY_PRICE + RENT));
+
+        assertThat(grid.sumEnergyWh("fixed")).isEqualTo(3500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void orderBuysReliefOnceOrdersThatFitCompete(String bindingId) {
+        TestGrid grid = createTree(bindingId, 22_000);
+        grid.enrolDevice(TestGrid.createDevice("e", bindingId.equals("left") ? "left" : "right"));
+        placeOrder(grid, "fixed", createOrder(Side.BUY, 22_000));
+        placeOrder(grid, "a", createOrder(Side.BUY, 7000));
+        placeOrder(grid, "b", createOrder(Side.SELL, 7000).withLimitPrice(ENERGY_PRICE + RENT));
+
+        placeOrder(grid, "e", createOrder(Side.BUY, 7000).withLimitPrice(ENERGY_PRICE));
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void windowOfOneSecondStartsNoRelief(String bindingId) {
+        TestGrid grid = createTree(bindingId, 7000);
+        placeOrder(grid, "a", createOrder(Side.BUY, 7000));
+        grid.enrolDevice(TestGrid.createDevice("e", "left"));
+        placeOrder(grid, "e", buy(1000).withWindow(toSlotMillis(SLOT), toSlotMillis(SLOT) + 1000));
+
+        placeOrder(grid, "b", sell(3500).withSlots(SLOT, SLOT).withLimitPrice(ENERGY_PRICE + RENT));
+
+        assertThat(grid.sumEnergyWh("b")).isZero();
+    }
+
+    private static TestOrder createOrder(Side side, long watts) {
+        return TestOrder.of(side, watts / 2)
+                .withPower(watts)
+                .withSlots(SLOT, SLOT)
+                .withLevel(ServiceLevel.BRONZE);
+    }
+
+    private static void placeOrder(TestGrid grid, String deviceId, TestOrder order) {
+        grid.place(deviceId, order);
+        grid.runPriceRounds();
+    }
+
+    private static TestGrid createTree(String bindingId, int fixedWatts) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .set(Parameter.MAX_RELIEF_RENT, RENT)
+                .assignShards(4)
+                .build();
+        grid.enrolDevice(new Device("fixed", "home", "left", DeviceKind.BATTERY, fixedWatts, fixedWatts, fixedWatts));
+        grid.setLimits(bindingId, 8000, 8000);
+        grid.runPriceRounds();
+        return grid;
+    }
+}
