@@ -163,15 +163,33 @@ public final class Boundary {
         return getRentLevel(row) == Summary.RENT_LEVEL_COUNT - 1;
     }
 
+    /** Returns whether an ancestor binds even without the {@link Summary#OVERSIZED} demand. */
+    public boolean isAncestorRationing(int row) {
+        return isAncestorBinding(row) && (rows.get(row, Row.TERMS) & Signal.OVERSIZED_ONLY) == 0;
+    }
+
+    /** Returns the flow that this market could reach if no other market sold any more. */
+    public int getMaxFlow(int row) {
+        return Math.min(getOwnLimit(row), Signal.toggleMaxAllowance(link.getIncoming(row, Signal.MAX_ALLOWANCE)));
+    }
+
     /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
-    public boolean allowsRelief(int row) {
+    public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
         return isOpen(row)
                 && isOpen(oppositeRow)
                 && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
                 && recoveryPhase == RecoveryPhase.NONE
-                && !capacity.hasExcess();
+                && (!capacity.hasExcess()
+                        || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
+                                <= 0);
+    }
+
+    /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
+    public long computeExcessWatts(int row, Allocator allocator) {
+        long capacityWatts = capacity.getWatts(row);
+        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
     }
 
     /** Returns the exposure up to which the market may sell or grant. */

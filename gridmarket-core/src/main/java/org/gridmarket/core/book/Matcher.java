@@ -15,7 +15,7 @@ import org.gridmarket.core.view.Explanation;
 /** Gives an order its cheapest segments, within its power, its device's rating, its limit price and the headroom. */
 final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
-    private static final int MIN_REQUEST_SECONDS = 36;
+    static final int MIN_REQUEST_SECONDS = 36;
 
     /** An order pays a supply spread of up to 4p per kWh to fill at its command, and in total between 25p and GBP 1. */
     private static final long COMMAND_SPREAD_PER_WH = 4000;
@@ -38,6 +38,9 @@ final class Matcher {
 
     /** The energy of the order being filled that waits for a balancing round. */
     private long waitingWh;
+
+    /** The energy of that order that a relief round has locked. */
+    private long lockedWh;
 
     /** The energy of that order in the current slot that waits, or that its limit price has stopped. */
     private long slotDemandWh;
@@ -102,6 +105,7 @@ final class Matcher {
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         waitingWh = 0;
+        lockedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
@@ -114,7 +118,7 @@ final class Matcher {
             collectSegments(order, slot);
             slotDemandWh = 0;
             for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order) - waitingWh;
+                long unfilledWh = orders.getUnfilledWh(order) - waitingWh - lockedWh;
                 if (!limited) {
                     fillSegment(order, segment, unfilledWh);
                 } else if (advanceWh > 0) {
@@ -150,7 +154,7 @@ final class Matcher {
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > waitingWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > waitingWh + lockedWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
@@ -467,9 +471,7 @@ final class Matcher {
     private long computeNeededWatts(int order, int slot) {
         long start = getWindowStart(order, slot);
         long end = getWindowEnd(order, slot);
-        if (end - start < MIN_REQUEST_SECONDS
-                || Units.computeEnergyWh(homeBookings.getMaxWatts(slot), end - start) == 0
-                || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
+        if (end - start < MIN_REQUEST_SECONDS || homeBookings.getCostFloor(slot) > orders.getMaxCost(order)) {
             return 0;
         }
         // Each fill can cut the window into more segments, and each segment rounds down to whole Wh.
@@ -488,7 +490,10 @@ final class Matcher {
         int lowestWatts = neededWh == orders.getUnfilledWh(order)
                 ? heldWatts
                 : findLowestWatts(order, slot, start, end, heldWatts);
-        return Math.max(0, Math.min(completeWatts - heldWatts, homeBookings.getMaxWatts(slot) - lowestWatts));
+        int maxWatts = homeBookings.getMaxWatts(slot);
+        boolean addsWholeWh =
+                Units.computeEnergyWh(maxWatts, end - start) > Units.computeEnergyWh(lowestWatts, end - start);
+        return addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
     }
 
     /**
