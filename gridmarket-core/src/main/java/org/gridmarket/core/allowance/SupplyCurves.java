@@ -142,6 +142,17 @@ public final class SupplyCurves {
         return similar;
     }
 
+    /** Returns curves that have only {@code epochSlot}, which must have supply. */
+    public SupplyCurves copySlot(long epochSlot) {
+        int first = getFirstTranche(epochSlot);
+        int end = getFirstTranche(epochSlot + 1);
+        return new SupplyCurves(
+                epochSlot,
+                new int[] {0, end - first},
+                Arrays.copyOfRange(prices, first, end),
+                Arrays.copyOfRange(upperEdgesWh, first, end));
+    }
+
     /** Returns a hash of the slot, its prices and the edges between them. */
     public long hashSlot(long epochSlot) {
         long hash = Hashing.combine(0, epochSlot);

@@ -134,7 +134,8 @@ public final class MarketMaker {
     /** Returns the cost without the feeder's own rent, at which a buy and a sell cross. */
     public int computeBoundaryCost(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        return computeCostAtLevel(row, boundary.getRentLevel(row))
+        return Horizon.toDirection(row).getSign() * energy.getCrossingPrice(Horizon.toSlot(row))
+                + computeRent(row, boundary.getRentLevel(row))
                 - computeRent(oppositeRow, boundary.getRentLevel(oppositeRow));
     }
 

@@ -31,6 +31,10 @@ public final class EnergyPricer {
         return slices.getEdges(slot, direction).findPrice(slices.getNetWh(slot) + direction.getSign() * tradedWh);
     }
 
+    public int getCrossingPrice(int slot) {
+        return slices.getCrossingPrice(slot);
+    }
+
     public int computeSlippage(int row, long energyWh) {
         if (energyWh == 0 || isFlat(row, energyWh)) {
             return 0;
@@ -85,12 +89,12 @@ public final class EnergyPricer {
 
     /**
      * Moves the slot's net import by {@code importWh}, posts the energy, and returns its amount. A trade that is {@code
-     * crossed} with its opposite has the import price and does not move it.
+     * crossed} with its opposite has the {@linkplain #getCrossingPrice crossing price} and does not move it.
      */
     public long trade(int slot, int importWh, boolean crossed) {
-        int row = Horizon.toRow(slot, importWh >= 0 || crossed ? Direction.IMPORT : Direction.EXPORT);
+        int row = Horizon.toRow(slot, importWh >= 0 ? Direction.IMPORT : Direction.EXPORT);
         if (crossed || isFlat(row, Math.abs(importWh))) {
-            long amount = (long) importWh * boundary.getEnergyPrice(row);
+            long amount = (long) importWh * (crossed ? getCrossingPrice(slot) : boundary.getEnergyPrice(row));
             ledger.postSupply(slot, amount);
             addNetImport(slot, importWh);
             return amount;

@@ -56,6 +56,7 @@ public final class FeederSlices {
     private final WaitingTrades waitingFills = new WaitingTrades();
     private final WaitingTrades waitingReleases = new WaitingTrades();
 
+    private final ReplacedCurves replacedCurves = new ReplacedCurves();
     private final ReliefLoads reliefLoads = new ReliefLoads();
     private final BitSet requestedSlots = new BitSet();
 
@@ -71,6 +72,9 @@ public final class FeederSlices {
     /** By slot, {@link SupplierPayment#reportedWh}. */
     private long[] reportedWh;
 
+    /** By slot, the supply point's price of the next import, as far as the feeder knows. */
+    private int[] treePrices;
+
     /** The slots whose demand the open round is to meet. */
     private final BitSet awaitedSlots = new BitSet();
 
@@ -85,6 +89,7 @@ public final class FeederSlices {
         horizon = boundary.getHorizon();
         rows = boundary.getRows();
         reportedWh = new long[horizon.getSlotCount()];
+        treePrices = new int[horizon.getSlotCount()];
         link = boundary.getLink();
         curves = link.getCurves();
         signal = link.getSliceSignal();
@@ -148,6 +153,15 @@ public final class FeederSlices {
     /** Returns whether the feeder has a share of the supply, which a new one gets from its first round. */
     public boolean hasShare() {
         return signal.share() > 0;
+    }
+
+    /** Returns the price of opposite trades that cross. They need no depth, so it does not depend on the slice. */
+    int getCrossingPrice(int slot) {
+        return hasEdges(slot) ? treePrices[slot] : getImportPrice(slot);
+    }
+
+    private int getImportPrice(int slot) {
+        return boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
     }
 
     long getNetWh(int slot) {
@@ -246,7 +260,7 @@ public final class FeederSlices {
         BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
         for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
             if (!curves.hasSameSteps(oldCurves, firstEpochSlot + slot)) {
-                recordNewCurve(slot, oldCurves);
+                recordNewCurve(slot, oldCurves, oldSignal);
             }
         }
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
@@ -272,10 +286,17 @@ public final class FeederSlices {
         }
     }
 
-    private void recordNewCurve(int slot, SupplyCurves oldCurves) {
+    private void recordNewCurve(int slot, SupplyCurves oldCurves, SliceSignal oldSignal) {
         changedSlots.set(slot);
         long epochSlot = horizon.toEpochSlot(slot);
+        if (oldCurves.countTranches(epochSlot) > 1
+                && !oldSignal.round().isRepublished(epochSlot)
+                && signal.round().isRepublished(epochSlot)) {
+            replacedCurves.addSlot(
+                    new SupplierPayment(oldCurves, epochSlot, oldSignal, reportedWh[slot]), getNetWh(slot));
+        }
         if (!hasEdges(slot)) {
+            replacedCurves.discardSlot(epochSlot);
             suspendedSlots.clear(slot);
             rescaledSlots.clear(slot);
         } else if (signal.round().isRepublished(epochSlot)
@@ -345,9 +366,16 @@ public final class FeederSlices {
                 || (oldRound.isPreparing(epochSlot) && oldRound.isOpenUnlike(round))) {
             reportedWh[slot] = link.getSliceReport().importsWh().get(epochSlot);
         }
-        long reduction =
-                oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
-        if (reduction != 0 && !oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
+        long reduction = 0;
+        if (!oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
+            reduction =
+                    oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
+        } else if (!round.isSuspended(epochSlot) || !round.isRepublished(epochSlot)) {
+            long oldCurveReduction = replacedCurves.removeSlot(epochSlot, signal, reportedWh[slot]);
+            // The parts sum to the cost only if the measuring round has reached every feeder.
+            reduction = round.isRepairing(epochSlot) && !round.isRepublished(epochSlot) ? oldCurveReduction : 0;
+        }
+        if (reduction != 0) {
             listener.onSupplyCostReduced(slot, reduction);
         }
     }
@@ -450,8 +478,9 @@ public final class FeederSlices {
         long endWh = importEdges.getEndWh(importTranche);
         long startWh = exportEdges.getEndWh(exportTranche);
         boolean flat = importTranche == exportTranche;
+        SupplierPayment payment = getPayment(slot);
+        treePrices[slot] = (int) payment.computeAmount(netWh, 1);
         if (!boundary.isRoot()) {
-            SupplierPayment payment = getPayment(slot);
             flat &= importTranche == payment.findTranche();
             long highestWh = Math.min(
                     slice.computeRequestThresholdWh(Direction.IMPORT),
@@ -559,8 +588,10 @@ public final class FeederSlices {
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
         removeDemands(horizon.toEpochSlot(0));
+        replacedCurves.discardSlot(horizon.toEpochSlot(0));
         reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
+        treePrices = Arrays.copyOfRange(treePrices, 1, treePrices.length + 1);
     }
 
     /** Writes what {@link ClosingCorrections} needs to the summary. */
@@ -594,11 +625,15 @@ public final class FeederSlices {
         if (codec.getVersion() > 2) {
             codec.transferBits(suspendedSlots);
             reportedWh = codec.transfer(reportedWh);
+            treePrices = codec.transferDeltas(treePrices);
             waitingFills.transfer(codec);
             waitingReleases.transfer(codec);
             reliefLoads.transfer(codec);
+            replacedCurves.transfer(codec);
         } else {
-            Arrays.setAll(reportedWh, this::getNetWh);
+            // A feeder that is a root takes part in no round, so its announced import stays 0.
+            Arrays.setAll(reportedWh, slot -> boundary.isRoot() ? 0 : getNetWh(slot));
+            Arrays.setAll(treePrices, this::getImportPrice);
         }
     }
 }

@@ -111,20 +111,61 @@ class MoneyPropertiesTest {
                         createSlotTrades(slot, firstEventIndex, before.energyWh).countReliefFills();
             }
         }
+        checkLastTickOfCurve();
         checkLastTickOfSlot();
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    /** Several homes trade in a slot of their own, whose curve is replaced before the next tick. */
+    private void checkLastTickOfCurve() {
+        int slot = SLOT_COUNT;
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(slot),
+                toSlotMillis(slot + 1),
+                new Tranche(1000, BASE_WATTS + 2000),
+                new Tranche(5000, 50_000_000));
+        runUntilTradingEnds();
+        List<RecordedEvent> decisions = placeHerd(slot, 500);
+        decisions.stream()
+                .filter(decision -> decision.queuedWh() > 0)
+                .forEach(decision ->
+                        grid.submit(decision.deviceId(), Action.CANCEL, decision.orderId(), null, Command.NO_QUOTE));
+        long importWh = sumChanges(slot, event -> true).energyWh;
+        SupplyModel oldSupply = new SupplyModel(grid.listTranches("gsp", toSlotMillis(slot)), BASE_WATTS);
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(slot),
+                toSlotMillis(slot + 1),
+                new Tranche(0, 1_000_000),
+                new Tranche(1, 50_000_000));
+        runUntilTradingEnds();
+
+        // A release that was pending may have executed on either curve.
+        long uncertainWh = Math.abs(sumChanges(slot, event -> true).energyWh - importWh) + 2L * feederCount;
+        assertThat(sumSettlement(slot).paidToSupply().longValueExact())
+                .as("supplier on a replaced curve")
+                .isCloseTo(oldSupply.computeCost(0, importWh), within(uncertainWh * oldSupply.findPrice(1000)));
+    }
+
+    private List<RecordedEvent> placeHerd(int slot, int energyWh) {
+        TestOrder order = TestOrder.of(chooseSide(slot), energyWh).withSlots(slot, slot);
+        return IntStream.range(0, 6)
+                .mapToObj(index -> grid.submit(
+                        chooseElement(grid.listDeviceIds()),
+                        Action.PLACE,
+                        "herd-" + slot + "-" + index,
+                        order,
+                        Command.NO_QUOTE))
+                .toList();
     }
 
     /** Several homes trade in the running slot, which closes before the next tick. */
     private void checkLastTickOfSlot() {
         long oldImportWh = sumChanges(0, event -> true).energyWh;
         long oldPayment = sumSettlement(0).paidToSupply().longValueExact();
-        Side side = chooseSide(0);
-        for (int index = 0; index < 6; index++) {
-            TestOrder order = TestOrder.of(side, 300).withSlots(0, 0);
-            grid.submit(chooseElement(grid.listDeviceIds()), Action.PLACE, "last-" + index, order, Command.NO_QUOTE);
-        }
+        placeHerd(0, 300);
         grid.advanceTo(toSlotMillis(1));
 
         assertThat(sumSettlement(0).paidToSupply().longValueExact() - oldPayment)
@@ -180,7 +221,7 @@ class MoneyPropertiesTest {
             assertThat(amounts.actual())
                     .as("'%s' in step %d", deviceId, step)
                     .isBetween(
-                            amounts.lowest() - computeRounding() - maxGain,
+                            amounts.lowest() - computeRounding() - MAX_RELEASE_LOSS - maxGain,
                             amounts.highest() + computeRounding() + MAX_RELEASE_LOSS + amounts.spread());
         });
     }

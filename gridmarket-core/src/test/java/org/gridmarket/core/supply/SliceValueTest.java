@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import org.gridmarket.core.fixture.ExpectedFailure;
@@ -182,6 +183,24 @@ class SliceValueTest {
     }
 
     @Test
+    void crossingAtTheEndOfASliceHasThePriceOfTheSupplyPoint() {
+        buildSuppliedTree(4, 8000);
+        grid.setLimits("left", 0, 0);
+        grid.runPriceRounds();
+        grid.place("c", buy(5000).withLimitPrice(LOW_PRICE));
+        for (int tick = 0; tick < 20 && grid.getQuote("left").slots().get(1).price() == LOW_PRICE; tick++) {
+            grid.runTicks(1);
+        }
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(HIGH_PRICE);
+        grid.cancel("c");
+        grid.place("a", buy(1000));
+        grid.place("b", sell(1000));
+        grid.runTicks(1);
+
+        assertThat(grid.getLastEvent("a").sumAmounts()).isEqualTo(1000L * LOW_PRICE);
+    }
+
+    @Test
     void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildTree(1);
         grid.publishSupply(
@@ -283,7 +302,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure("no round measures the import on a curve that has been replaced")
     void supplierGetsTheMeritOrderCostIfTwoFeedersCrossAnEdgeJustBeforeARepublication() {
         buildSuppliedTree(4, 2000);
         grid.place("a", buy(700));

@@ -85,6 +85,20 @@ class SmallFeederTest {
     }
 
     @Test
+    void fillsOnHeadroomThatArrivesInStepsEachHaveATimeoutOfTheirOwn() {
+        buildTree(2, 10_000, 20_000);
+        grid.setLimits("left", 0, 10_000);
+        grid.place("a", buy(5000));
+        for (int watts = 250; watts <= 10_000; watts += 250) {
+            grid.setLimits("left", watts, 10_000);
+            grid.runTicks(1);
+        }
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts("a")).isEqualTo(5000L * MIDDLE_PRICE);
+    }
+
+    @Test
     void releaseThatWaitsForHeadroomTakesNoDepth() {
         buildTree(1, 10_000, 1000);
         grid.enrolDevice(new Device("battery", "home", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
