@@ -19,20 +19,42 @@
 
 - **Test:** Those above, `ReliefTest.withdrawnBidGainsNoMoneyBetweenShards`, and `ReliefFundingPropertiesTest`, in which 9 of 150 seeds
   fail without the fix.
-- **Cost:** Availability, if a partition begins between a lock and its trade. Until it heals or the round's slots end, a locked home's
-  queued orders and its commands in those slots wait, and the markets that wait for the round move no allowance in those slots and run no other round.
+- **Cost:** Availability, if a partition begins between a lock and its trade. Until it heals or the round's slots end, an amendment or
+  a cancel of a locked order waits, and the markets that wait for the round run no other round.
+
+## Locks held more than their fills need
+
+A lock first stopped all of a home's queued orders, its new orders in the slot, and every grant of a waiting parent in that slot. So a
+cut-off feeder no longer filled inside its allowance, and one cut-off seller froze its whole substation.
+
+| Now | Test in `ReliefLockTest`, which fails without the fix |
+|---|---|
+| A locked order fills all but its locked energy in other slots | `lockedOrderFillsItsOtherSlotsDuringAPartition` |
+| The home's other orders are accepted. They skip the locked slot only if they are on the same device or the opposite side | `lockedHomesPlaceOrdersDuringAPartition` |
+| After 6 s, a parent grants the headroom that the round does not need to the children without a reservation | `allowanceMovesBetweenOtherFeedersWhileASellerIsCutOff` |
+
+## A late purchase left a part of the premium unpaid
+
+A buyer cannot buy seconds that have passed. In the running slot, the rent account therefore paid the premium for one message delay, with no fault.
+
+- **Fix:** A lot carries the second at which its sale starts. The buyer pays the premium for the missed seconds in its price, up to its limit
+  price and the operator's cap, so it never pays more premium than it locked. A bid is locked only if that leaves room for the round's
+  measured delay plus 2 s for each link between shards.
+- **Test:** `ReliefLockTest.buyerInTheRunningSlotFundsTheSecondsBeforeItsFill` and `latePurchaseFundsThePremiumUpToTheCap`, which fail without the fix.
+- **Cost:** Between shards and in the running slot, an ask at the cap or exactly at the buyer's limit price no longer trades.
 
 ## Still open
 
-A buyer cannot buy seconds that have passed. If its purchase arrives after the slot has begun, the rent account pays the premium for the
-seconds between the two fills: one message delay in the running slot (0.1p for 10 kW, 1 s and £400/MWh), or as long as a partition lasts.
-`ReliefLockTest.partitionIntoTheSlotLeavesNoPremiumUnpaid` is an expected failure. Limits require the seller to fill first, so some
-partition always separates the two fills, and each remedy breaks another promise.
+If a partition separates the two fills and lasts so far into the slot that the limit price or the cap is reached, the rent account pays the rest.
+`ReliefLockTest.partitionIntoTheSlotLeavesNoPremiumUnpaid` is an expected failure. Limits require the seller to fill first, and no message can
+tell it that the next one will arrive. Only three accounts can pay, and each remedy breaks another promise.
 
 | Design | Defect |
 |---|---|
-| Bill the buyer for the missed seconds | Exceeds its limit price, for a fault that is not its own |
+| Bill the buyer for all missed seconds | Exceeds its limit price, for a fault that is not its own |
 | Withhold the seller's premium | Leaves a firm sale below its limit price |
 | Reverse the sale | Curtails without a derating, and the buyer may have filled |
 
-The rent account also pays if an operator lowers a limit or removes the buyer's device between the two fills.
+For the same reason, a cut-off feeder cannot accept the cancel of a locked order: it cannot know whether the other side has filled.
+
+The rent account also pays if an operator lowers the capacity of that slot, or removes the buyer's device, between the two fills.

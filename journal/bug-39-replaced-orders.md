@@ -22,3 +22,15 @@ Neither was kept. `StrategyTest.largerRequestAmongVariedHomesGainsNoEnergy` is a
 
 For the same reason, routine late cancels that no new order follows are still penalized. Without the penalty, ordering 15 kWh and
 cancelling on delivery gets 142 kWh. Counting a cancelled order's wait as unserved lets one early replacement get 140.
+
+A home that needs 10 kWh and leaves with 6 sends the commands of one that needs 6 kWh and orders 10. Weaker penalties were tried among
+varied silver homes, in kWh over 14 nights:
+
+| Penalty | Leaves after 70% of the window | Orders 15 kWh for 10 (truthful: 112) | Orders 10 kWh for 6 (truthful: 70) |
+|---|---|---|---|
+| As it is | 18 | 110 | 62 |
+| Only the unearned energy, unweighted | 28 | 143 | 84 |
+| Only for orders that got more than an equal share, 8 kWh | 34 | 110 | 84 |
+| None | 34 | 143 | 84 |
+
+Each makes inflation pay, so none was kept. `StrategyTest.honestLateCancelsAreNotPenalized` is an expected failure.

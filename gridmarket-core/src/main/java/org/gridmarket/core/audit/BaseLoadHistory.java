@@ -67,6 +67,19 @@ final class BaseLoadHistory {
         }
     }
 
+    /** Returns whether an update after the setup published the half hour from {@code periodMillis}, or left it as a gap. */
+    boolean mayHaveChanged(long periodMillis) {
+        boolean published = false;
+        for (Update update : updates) {
+            boolean publishes = update.loads.stream().anyMatch(load -> load.startMillis() == periodMillis);
+            if ((publishes || !published) && (joined || !update.precedesOpening)) {
+                return true;
+            }
+            published |= publishes;
+        }
+        return false;
+    }
+
     private static long computeGapWatts(NavigableMap<Long, Long> wattsByPeriod, Update update) {
         long nowMillis = update.marketMillis > 0
                 ? update.marketMillis - update.marketMillis % BaseLoad.PERIOD_MILLIS

@@ -18,6 +18,7 @@ final class PropagationLog {
 
     private final LongArrayList sampleMillis = new LongArrayList();
     private final BitSet unsynchronizedSamples = new BitSet();
+    private final BitSet cutOffSamples = new BitSet();
     private long tickCount;
 
     /** Counts a tick, and returns whether it is due for a sample. */
@@ -26,16 +27,18 @@ final class PropagationLog {
     }
 
     void addSample(long marketMillis, List<MarketOverview> markets) {
-        if (markets.stream().anyMatch(PropagationLog::isUnsynchronized)) {
-            unsynchronizedSamples.set(sampleMillis.size());
-        }
+        boolean cutOff = markets.stream().anyMatch(PropagationLog::isCutOff);
+        cutOffSamples.set(sampleMillis.size(), cutOff);
+        unsynchronizedSamples.set(
+                sampleMillis.size(),
+                cutOff
+                        || markets.stream()
+                                .anyMatch(market -> market.changeStatus().isPending()));
         sampleMillis.add(marketMillis);
     }
 
-    private static boolean isUnsynchronized(MarketOverview market) {
-        return market.cutOff()
-                || market.changeStatus().isPending()
-                || !market.changeStatus().unreachableChildIds().isEmpty();
+    private static boolean isCutOff(MarketOverview market) {
+        return market.cutOff() || !market.changeStatus().unreachableChildIds().isEmpty();
     }
 
     boolean isEmpty() {
@@ -44,10 +47,19 @@ final class PropagationLog {
 
     /** Returns the market time by which the shard has exchanged what was due at {@code millis}, or {@link Long#MAX_VALUE}. */
     long findSynchronizedMillis(long millis) {
+        return findPropagatedMillis(millis, unsynchronizedSamples);
+    }
+
+    /** As {@link #findSynchronizedMillis}, for a message that no pending change delays. */
+    long findConnectedMillis(long millis) {
+        return findPropagatedMillis(millis, cutOffSamples);
+    }
+
+    private long findPropagatedMillis(long millis, BitSet blockedSamples) {
         int index = findSampleAfter(millis);
-        for (int next = unsynchronizedSamples.nextSetBit(index);
+        for (int next = blockedSamples.nextSetBit(index);
                 next >= 0 && next < index + SAMPLES_PER_PROPAGATION;
-                next = unsynchronizedSamples.nextSetBit(index)) {
+                next = blockedSamples.nextSetBit(index)) {
             index = next + 1;
         }
         return getSampleMillis(index + SAMPLES_PER_PROPAGATION - 1);
@@ -63,11 +75,6 @@ final class PropagationLog {
     long findEarlierMillis(long millis) {
         int index = findSampleAfter(millis) - 2;
         return index < 0 ? 0 : sampleMillis.getLong(index);
-    }
-
-    /** Returns the market time that the shard had at least 8 s of real time after {@code millis}, or {@link Long#MAX_VALUE}. */
-    long findLaterMillis(long millis) {
-        return getSampleMillis(findSampleAfter(millis) + SAMPLES_PER_PROPAGATION - 1);
     }
 
     private long getSampleMillis(int index) {

@@ -34,15 +34,21 @@ final class RentPayments {
         roundingRent = roundingRent.add(other.roundingRent);
     }
 
-    /** The buyer fills after the seller. It misses the start of a running slot, and all of a slot if it is cut off meanwhile. */
-    BigInteger computeUnfundedLimit(long startMillis, long endMillis, List<PropagationLog> logs) {
+    /**
+     * The buyer fills after the seller, and misses the part of the slot that passes until the shards are connected.
+     *
+     * @param hasCapacityChange whether a pending change may concern this slot, and so prevent the purchase
+     */
+    BigInteger computeUnfundedLimit(
+            long startMillis, long endMillis, boolean hasCapacityChange, List<PropagationLog> logs) {
         BigInteger limit = roundingRent;
         for (Map.Entry<Long, BigInteger> entry : rentByPeriodMillis.entrySet()) {
             long saleMillis = entry.getKey();
             long purchaseMillis = logs.stream()
-                    .mapToLong(log -> log.hasUnsynchronizedSample(saleMillis, saleMillis + PERIOD_MILLIS)
-                            ? endMillis
-                            : log.findLaterMillis(saleMillis + PERIOD_MILLIS))
+                    .mapToLong(log ->
+                            hasCapacityChange && log.hasUnsynchronizedSample(saleMillis, saleMillis + PERIOD_MILLIS)
+                                    ? endMillis
+                                    : log.findConnectedMillis(saleMillis + PERIOD_MILLIS))
                     .reduce(saleMillis, Math::max);
             long deliveryMillis = Math.max(startMillis, saleMillis);
             long missedMillis = Math.max(0, Math.min(endMillis, purchaseMillis) - deliveryMillis);

@@ -63,6 +63,8 @@ public final class SupplyAudit {
     private static final class Tree {
         final Long2ObjectMap<Slot> slots = new Long2ObjectOpenHashMap<>();
         final Set<String> marketIds = new HashSet<>();
+        final List<Operation.SetLimit> limitChanges = new ArrayList<>();
+        boolean hasMarginChange;
 
         Slot getSlot(long startMillis) {
             return slots.computeIfAbsent(startMillis, key -> new Slot());
@@ -100,6 +102,10 @@ public final class SupplyAudit {
             supply.slots()
                     .forEach(slot ->
                             tree.getSlot(slot.startMillis()).history.addPublication(marketMillis, slot.tranches()));
+        } else if (operation instanceof Operation.SetLimit limit) {
+            getTree(limit.marketId()).limitChanges.add(limit);
+        } else if (operation instanceof Operation.SetMargin margin) {
+            getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             getBaseLoads(baseLoad.marketId())
                     .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));
@@ -188,6 +194,8 @@ public final class SupplyAudit {
             slotMillis = other.slotMillis;
             Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
             tree.marketIds.addAll(otherTree.marketIds);
+            tree.limitChanges.addAll(otherTree.limitChanges);
+            tree.hasMarginChange |= otherTree.hasMarginChange;
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
@@ -315,8 +323,14 @@ public final class SupplyAudit {
         BigInteger paid = money.paidToSupply()
                 .add(money.supplySpread())
                 .add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
+        if (paid.add(comparison.rounding).compareTo(comparison.cost.lowest()) >= 0) {
+            return;
+        }
         BigInteger tolerance = comparison.rounding.add(comparison.slot.rentPayments.computeUnfundedLimit(
-                comparison.startMillis, comparison.startMillis + slotMillis, propagationLogs));
+                comparison.startMillis,
+                comparison.startMillis + slotMillis,
+                hasCapacityChange(getTree(rootId), comparison.startMillis),
+                propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
             violations.add(
                     Check.DEVICE_PAYMENTS,
@@ -324,6 +338,15 @@ public final class SupplyAudit {
                             + "' paid " + formatPounds(paid) + ", including a network rent of " + formatPounds(rent)
                             + ", for a merit-order cost of at least " + formatPounds(comparison.cost.lowest()));
         }
+    }
+
+    private boolean hasCapacityChange(Tree tree, long startMillis) {
+        long periodMillis = startMillis - startMillis % BaseLoad.PERIOD_MILLIS;
+        return tree.hasMarginChange
+                || tree.limitChanges.stream()
+                        .anyMatch(limit ->
+                                limit.startMillis() < startMillis + slotMillis && limit.endMillis() > startMillis)
+                || tree.marketIds.stream().anyMatch(id -> getBaseLoads(id).mayHaveChanged(periodMillis));
     }
 
     private static String formatPounds(BigInteger amount) {

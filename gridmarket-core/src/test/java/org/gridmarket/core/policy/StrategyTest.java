@@ -80,6 +80,23 @@ class StrategyTest {
                 .isCloseTo(getOutcome(population, Strategy.TRUTHFUL).energyWh(), withinPercentage(5));
     }
 
+    /** The home orders its true demand, and leaves after 70% of the window on every night. */
+    @Test
+    @ExpectedFailure("a routine late cancel cannot be told from the withdrawal of an inflated order")
+    void honestLateCancelsAreNotPenalized() {
+        ScarceFeeder feeder = new ScarceFeeder(Population.VARIED_SILVER);
+        for (int night = 0; night < NIGHT_COUNT; night++) {
+            feeder.runNight(feeder.createOrder(), index -> {
+                if (index == 7) {
+                    // Only a penalty makes a shortfall negative.
+                    assertThat(feeder.getGrid().explainOrder(SUBJECT_ID).homeShortfallPpm())
+                            .isNotNegative();
+                    feeder.getGrid().cancel(SUBJECT_ID);
+                }
+            });
+        }
+    }
+
     @Test
     @ExpectedFailure("an inflated order that the home consumes cannot be told from a larger need")
     void largerRequestAmongVariedHomesGainsNoEnergy() {
