@@ -15,6 +15,7 @@ import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.storage.RecoveryPermit;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.SnapshotImporter;
 import org.gridmarket.replication.storage.StoredSnapshot;
@@ -56,6 +57,7 @@ public final class ReplicaDirectories {
         try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
             String nodeId = ReplicaStorage.readNodeId(directory);
             appendMembership(directory, nodeId, Set.of(nodeId), RecoveryEpochs::getFirstTermOfNextEpoch);
+            RecoveryPermit.writePermit(directory);
         }
     }
 

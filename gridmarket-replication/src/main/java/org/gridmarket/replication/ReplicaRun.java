@@ -23,6 +23,7 @@ import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.storage.RecoveryPermit;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.SnapshotArchiver;
 import org.gridmarket.replication.storage.SnapshotScrubber;
@@ -59,7 +60,7 @@ final class ReplicaRun<C> {
         boolean isRepairable(ReportSet reports) {
             LogPosition peerPosition = reports.computeTarget().position();
             return peerPosition.isAtLeast(lastPosition)
-                    || (isFoundAtLoad
+                    || ((isFoundAtLoad || !reports.hasRejoinedPeer())
                             && !reports.hasOutdatedPeer(
                                     lastPosition.term(), peerPosition.index() - RaftSettings.MAX_CAUGHT_UP_LAG)
                             && lastPosition.index() - peerPosition.index() <= MAX_UNCOMMITTED_ENTRIES);
@@ -73,6 +74,9 @@ final class ReplicaRun<C> {
     /** While set, the directory holds damaged data, which is neither opened nor reported to peers. */
     private @Nullable Damage damage;
 
+    /** Whether the disk is known not to be an old copy: a forced recovery has just written it, or this process has rejoined with it. */
+    private boolean isDiskCurrent;
+
     private volatile @Nullable ReplicaStorage storage;
     private volatile @Nullable RaftNode<C> node;
     private @Nullable SnapshotArchiver archiver;
@@ -80,10 +84,11 @@ final class ReplicaRun<C> {
     private volatile List<String> missingMembers = List.of();
     private volatile String waitingFor = "its log to load";
 
-    ReplicaRun(ReplicaConfig<C> config, @Nullable Damage damage) {
+    ReplicaRun(ReplicaConfig<C> config, @Nullable Damage damage, boolean isDiskCurrent) {
         this.config = config;
         this.nodeId = config.transport().getNodeId();
         this.damage = damage;
+        this.isDiskCurrent = isDiskCurrent;
     }
 
     /** Blocks until the run ends, and returns the cause. */
@@ -91,8 +96,10 @@ final class ReplicaRun<C> {
         try (DirectoryLock lock = DirectoryLock.acquire(config.directory());
                 Closeable storageCloser = this::closeStorage) {
             loadStorage();
+            isDiskCurrent = isDiskCurrent || RecoveryPermit.isValid(config.directory());
             ReportSet reports = waitForReports();
             if (reports != null) {
+                isDiskCurrent = true;
                 RejoinTarget target = reports.computeTarget();
                 ReplicaContext context = createContext(prepareStorage(target));
                 missingMembers = List.of();
@@ -126,6 +133,10 @@ final class ReplicaRun<C> {
         }
         ReplicaStorage loaded = storage;
         return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition(), false);
+    }
+
+    boolean isDiskCurrent() {
+        return isDiskCurrent;
     }
 
     /** Returns null unless Raft is running. */
@@ -168,6 +179,8 @@ final class ReplicaRun<C> {
         ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
         do {
             boolean isOverridden = overrideRequested;
+            reports.setAssignedMembers(
+                    isDiskCurrent ? List.of() : config.memberHint().get());
             boolean hasReports = probePeers(prober, reports);
             if (hasReports && (damage == null || isOverridden || damage.isRepairable(reports))) {
                 return reports;
@@ -202,7 +215,9 @@ final class ReplicaRun<C> {
 
     private ReplicaStorage prepareStorage(RejoinTarget target) throws IOException {
         ReplicaStorage prepared = storage;
-        if (prepared == null || isAbandoned(prepared.getLastPosition(), target)) {
+        if (prepared == null
+                || isAbandoned(prepared.getLastPosition(), target)
+                || isOutdatedSoleMember(prepared, target)) {
             LOG.warn("Quarantining the data in {}; the replica recovers from its peers", config.directory());
             closeStorage();
             ReplicaStorage.quarantineData(config.directory());
@@ -216,6 +231,12 @@ final class ReplicaRun<C> {
     private static boolean isAbandoned(LogPosition lastPosition, RejoinTarget target) {
         return lastPosition.index() > 0
                 && RecoveryEpochs.isInLaterEpoch(target.position().term(), lastPosition.term());
+    }
+
+    /** The library elects the only member of a log at once, whatever the gate allows. */
+    private boolean isOutdatedSoleMember(ReplicaStorage loaded, RejoinTarget target) {
+        return Memberships.listMembers(loaded.getMembership()).equals(List.of(nodeId))
+                && !loaded.getLastPosition().isAtLeast(target.position());
     }
 
     private ReplicaContext createContext(ReplicaStorage prepared) {

@@ -163,13 +163,26 @@ class RecoveryTest extends ClusterFixture {
     @Test
     void unloadableLogWithAnUnacknowledgedTailRecoversAfterAllMembersStop() throws IOException {
         startMembers();
+
+        assertUnacknowledgedTailIsDropped(".log");
+    }
+
+    @Test
+    void damagedArchiveWithAnUnacknowledgedTailRecoversAfterAllMembersStop() throws IOException {
+        startMembers();
+        cluster.getNode("a").log().takeSnapshot().join();
+
+        assertUnacknowledgedTailIsDropped(".zst");
+    }
+
+    private void assertUnacknowledgedTailIsDropped(String damagedFileSuffix) throws IOException {
         cluster.moveLeadership("a");
         cluster.commitValues(1);
         cluster.stopNodes("b", "c");
         assertThat(TestCluster.isSuccessful(cluster.getNode("a").appendValue("unacknowledged")))
                 .isFalse();
         cluster.stopNodes("a");
-        damageFiles("a", ".log");
+        damageFiles("a", damagedFileSuffix);
 
         cluster.startNodes("a", "b", "c");
 

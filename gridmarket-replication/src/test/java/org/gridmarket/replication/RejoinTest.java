@@ -125,6 +125,45 @@ class RejoinTest extends ClusterFixture {
         assertThat(cluster.getDirectory("a").resolve("quarantine")).isNotEmptyDirectory();
     }
 
+    @Test
+    void survivorWithADiskFromBeforeItsPeersRejoinedWaitsForThem() throws IOException {
+        startMembers();
+        cluster.assertNoValueLost("c");
+        cluster.stopNodes("a", "b", "c");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        cluster.backUpDisk("c");
+        cluster.startNodes("c");
+        cluster.commitValues(1);
+        cluster.startNodes("a", "b");
+        cluster.changeMembers("a", "b", "c");
+        cluster.commitValues(1);
+        cluster.stopNodes("a", "b", "c");
+        cluster.rollBackDisk("c");
+
+        cluster.startNodes("c");
+
+        cluster.waitFor(() -> cluster.findLeader().isPresent()
+                || cluster.getStatus("c").waitingFor().equals("rejoin reports from [a, b]"));
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.startNodes("a", "b");
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void restartedSurvivorRunsAloneAfterAnotherForcedRecovery() throws IOException {
+        startMembers();
+        cluster.assertNoValueLost("c");
+        cluster.stopNodes("a", "b");
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.stopNodes("c");
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+            cluster.startNodes("c");
+            cluster.commitValues(1);
+        }
+
+        cluster.assertNoValueLost("c");
+    }
+
     /** Commits one value on all nodes and three on a and b only. The backup of b has none of them. */
     private void commitWithoutNodeC() throws IOException {
         cluster.backUpDisk("b");

@@ -1,5 +1,6 @@
 package org.gridmarket.replication.rejoin;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReportSet {
     private final String nodeId;
     private final Map<String, ProbeReport> reports = new HashMap<>();
+    private Collection<String> assignedMembers = List.of();
 
     public ReportSet(String nodeId, ProbeReport ownReport) {
         this.nodeId = nodeId;
@@ -41,15 +44,25 @@ public final class ReportSet {
         reports.put(peerId, report);
     }
 
+    /** Makes the lone survivor of a forced recovery wait for {@code members}, which may have joined it in entries that its disk has lost. */
+    public void setAssignedMembers(Collection<String> members) {
+        assignedMembers = members;
+    }
+
+    public boolean hasRejoinedPeer() {
+        return reports.values().stream().anyMatch(ProbeReport::getRejoined);
+    }
+
     /** Returns the members of the newest membership. */
     public List<String> listMembers() {
         return Memberships.listMembers(getNewestMembership());
     }
 
     public List<String> listMissingMembers() {
-        return listMembers().stream()
-                .filter(member -> !reports.containsKey(member))
-                .toList();
+        boolean isLoneSurvivor = listMembers().equals(List.of(nodeId))
+                && RecoveryEpochs.isInLaterEpoch(computeTarget().term(), 0);
+        return (isLoneSurvivor ? assignedMembers : listMembers())
+                .stream().filter(member -> !reports.containsKey(member)).toList();
     }
 
     /**

@@ -16,7 +16,7 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
 
     private static final String CURRENT = "current";
     private static final String QUARANTINE = "quarantine";
-    private static final String VOTE = CURRENT + "/vote";
+    static final String VOTE = CURRENT + "/vote";
     private static final String SNAPSHOTS = CURRENT + "/snapshots";
     private static final String LOG = CURRENT + "/log";
 
