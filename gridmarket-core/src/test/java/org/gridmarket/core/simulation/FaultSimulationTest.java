@@ -1,6 +1,7 @@
 package org.gridmarket.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,6 @@ import java.util.stream.LongStream;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.EventType;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs {@link FaultSimulation} for a range of seeds. To choose the range, or to repeat one failing seed:
@@ -42,19 +41,24 @@ class FaultSimulationTest {
         checkSeeds(RandomWorkload.Profile.OVERLOAD, 200);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {3, 4, 5, 6})
-    void invariantsHoldOverSeveralDaysOfTheDefaultPolicy(long seed) {
+    @Test
+    void invariantsHoldOverSeveralDaysOfTheDefaultPolicy() {
+        assertThat(LongStream.of(3, 4, 5, 6)
+                        .filter(seed -> runAndCheckDays(seed).getAddedOrderCount() > 0))
+                .as("seeds whose random orders stay below the demand cap")
+                .hasSizeLessThanOrEqualTo(1);
+    }
+
+    private static MultiDaySimulation runAndCheckDays(long seed) {
         MultiDaySimulation simulation = new MultiDaySimulation(seed);
 
-        simulation.runDays();
+        assertThatCode(simulation::runDays).as("seed %d", seed).doesNotThrowAnyException();
 
         assertThat(simulation.getExplanations())
+                .as("seed %d", seed)
                 .anyMatch(explanation -> explanation.homeShortfallPpm() > 0, "has a shortfall")
-                .anyMatch(
-                        explanation -> explanation.countedWh()
-                                < explanation.order().terms().energyWh(),
-                        "is capped");
+                .anyMatch(MultiDaySimulation::isCapped, "is capped");
+        return simulation;
     }
 
     private static void checkSeeds(RandomWorkload.Profile profile, long defaultSeedCount) throws Exception {

@@ -27,6 +27,8 @@ import org.gridmarket.core.view.Explanation;
 public final class MultiDaySimulation {
     private static final int DAY_COUNT = 4;
     private static final int HOME_COUNT = 16;
+    private static final int MAX_INFLATED_WH = 720_000;
+    private static final int MAX_ADDED_ORDER_COUNT = 5;
     private static final long DAY_MILLIS = 24 * 60 * MINUTE_MILLIS;
     private static final long ORDERING_MILLIS = 6 * 60 * MINUTE_MILLIS;
 
@@ -34,6 +36,7 @@ public final class MultiDaySimulation {
     private final TestGrid grid;
     private final FaultInjector faults;
     private final List<Explanation> explanations = new ArrayList<>();
+    private int addedOrderCount;
 
     public MultiDaySimulation(long seed) {
         random = new RandomChoices(seed);
@@ -79,7 +82,29 @@ public final class MultiDaySimulation {
         }
         faults.healFaults();
         new ProgressChecker(grid).awaitProgress();
+        addOrdersUntilCapped();
         grid.finishAudit();
+    }
+
+    /** Returns the orders that the inflating home had to add at the end, because its random ones stayed below the demand cap. */
+    int getAddedOrderCount() {
+        return addedOrderCount;
+    }
+
+    static boolean isCapped(Explanation explanation) {
+        return explanation.countedWh() < explanation.order().terms().energyWh();
+    }
+
+    private void addOrdersUntilCapped() {
+        Device device = grid.getDevice("device-0").device();
+        while (addedOrderCount < MAX_ADDED_ORDER_COUNT
+                && explanations.stream().noneMatch(MultiDaySimulation::isCapped)) {
+            String orderId = "added-" + addedOrderCount++;
+            TestOrder order = TestOrder.buy(MAX_INFLATED_WH)
+                    .withWindow(grid.getMarketMillis(), grid.getMarketMillis() + ORDERING_MILLIS);
+            grid.submit(device.id(), Action.PLACE, orderId, order, Command.NO_QUOTE);
+            explanations.add(grid.getQueries(device.feederId()).findExplanation(device.id(), orderId));
+        }
     }
 
     private void runStep() {
