@@ -27,6 +27,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
@@ -206,24 +207,36 @@ class MoneyPropertiesTest {
                             within(computeRounding()));
             SlotTrades trades = createSlotTrades(1, firstEventIndex, oldImportWh);
             reliefFillCount += trades.countReliefFills();
-            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step);
+            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step, firstEventIndex);
         }
         grid.finishAudit();
     }
 
     /** Until the next round, an opposite trade on the same feeder can gain the spread that another has paid. */
-    private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step) {
+    private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step, int firstEventIndex) {
         Map<String, Long> spreadsByFeederId = new HashMap<>();
         amountsByDeviceId.forEach((deviceId, amounts) ->
                 spreadsByFeederId.merge(grid.getLastEvent(deviceId).feederId(), amounts.spread(), Long::sum));
         amountsByDeviceId.forEach((deviceId, amounts) -> {
-            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId()) - amounts.spread();
+            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId())
+                    - amounts.spread()
+                    + (hasNeighbourReleased(deviceId, firstEventIndex) ? MAX_RELEASE_LOSS : 0);
             assertThat(amounts.actual())
                     .as("'%s' in step %d", deviceId, step)
                     .isBetween(
-                            amounts.lowest() - computeRounding() - MAX_RELEASE_LOSS - maxGain,
+                            amounts.lowest() - computeRounding() - maxGain,
                             amounts.highest() + computeRounding() + MAX_RELEASE_LOSS + amounts.spread());
         });
+    }
+
+    private boolean hasNeighbourReleased(String deviceId, int firstEventIndex) {
+        String feederId = grid.getLastEvent(deviceId).feederId();
+        return grid.getEvents().stream()
+                .skip(firstEventIndex)
+                .filter(event ->
+                        event.feederId().equals(feederId) && !event.deviceId().equals(deviceId))
+                .flatMap(event -> event.changes().stream())
+                .anyMatch(change -> change.kind() == FillKind.RELEASE);
     }
 
     private void placeOrCancelOrder() {
