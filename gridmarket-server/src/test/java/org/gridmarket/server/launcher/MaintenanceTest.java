@@ -215,7 +215,6 @@ class MaintenanceTest {
             assertThat(orderIds).contains("new");
             assertThat(client.getQueries().getQuote("north-1").join().version())
                     .isGreaterThan(lostQuoteVersion + 1_000_000);
-            cluster.awaitHealthy();
             new ClusterMaintenance(client).pauseCluster();
             new ClusterBackup(directory.resolve("paused")).writeBackup(new ClusterMaintenance(client));
         }
