@@ -1,0 +1,55 @@
+# Review of the changed checks
+
+A model that had written none of them read every change to an existing test, fixture or checker from `55f484b` to `9005fb4f`, and the older
+changes that had followed a failure. It wrote the repairs. A verdict that names no run comes from reading alone.
+
+The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of each profile, and up to 6,000 of `TIGHT` and `OVERLOAD`.
+"Without it" means seeds 1 to 300 of each profile with that one exemption removed.
+
+## Changes since `55f484b`
+
+| Check | Change | Verdict | Repair |
+|---|---|---|---|
+| `UpgradeTest`, cursor | Accepted any higher cursor | Weaker | It must equal the last event's sequence and time. A planted wrong time fails |
+| `TestGrid.submit` | Retries a deferred command for 20 ticks | Weaker: it hid a deferral without a cause | A deferral needs several shards and a conflicting queued order of the home. A planted lock of the whole feeder fails 10 of 300 seeds |
+| `RandomWorkload` | Drops a deferred command | It drops 806 of 1.4 million commands. The existing profiles draw the same numbers | The same check of each deferral |
+| `SupplyAuditTest` | Counted only `SUPPLY_COST` in three tests | Weaker | They also expect exact counts of `DEVICE_PAYMENTS` and of all violations, on planted underpayments |
+| `MoneyPropertiesTest` | Any home may gain 0.1p | Weaker than needed. The old bound fails at seed 973, by 0.03p | Only a home whose neighbour released in that step, and so may have lost that amount |
+| `MultiDaySimulation` | Seed 4 no longer reached the demand cap | The test was wrong: the highest demand is 95% of the cap, even in 12 days | At most one of the four seeds may add up to five inflated orders at its end. With the cap disabled, no seed is capped |
+| `ProgressChecker`, negative capacity | Counts in the size of a turn, and a turn of 0 W waives progress | **Weaker.** Only `TIGHT` seed 148 ends with a waiver. No single curtailment is safe there, but an excess of 2 kW stays | `OpposingLimitsTest` is an expected failure. **Open:** one such slot waives the pending changes of all markets |
+| `ProgressChecker`, turn sizes | Longer timeouts for an ancestor's turn, for fills that depend on relief, and for an observed step | Weaker. The observed step comes from the engine itself. No seed fails without any one of them | None. They stay bounded, and need continuing events |
+| `ProgressChecker`, minimum power | The order's own minimum replaces the tree's sum. An order that cannot reach it is exempt | Stricter on the whole, and equal for a minimum of 0. No seed fails without the exemption for a pending release | None |
+| `ProgressChecker`, delivered prices | An order may wait if an ended opposite fill sets its price | Follows the [new rule](bug-27-ended-fill-floor.md). 6 seeds fail without it | None |
+| `ProgressChecker`, cut-off probe | Skipped below an overload | Follows the [new rule](bug-03-buy-below-overload.md). `checkCoveredOverloads` rejects a false overload | None |
+| `NodeModel`, `LimitCheck`, `Capacities`, `FlowAudit`, `NodeCapacity` | No fill may add to an overload by base load. The audit counts margins | Stricter | None |
+| `SupplyAudit`, `RentPayments` | Price the slots that were skipped, and check devices' payments | Stricter. The 1% now includes those slots' cost | None |
+| `ReferencePolicy`, `ReferenceFeeder`, `InstantLimits` | Model new rules | As strict: no tolerance was added | None |
+| `ReliefTest` | No gain replaces one gain. The tests of suspension went with that feature | Stricter | None |
+| `ScarceFeeder` | Runs price rounds after each command | A changed workload, with reason: a real shard ticks between gates. Without it only the new `replacingAnOrderInEverySlotLosesNoEnergy` fails in `StrategyTest` | None |
+| `SupplyDepthTest` | The supplier gets the cost, and the excess is spread | As strict: 3 kWh fit the cheap tranche | None |
+| `ShardServicesTest` | Skips one empty quote batch | As strict: the next must hold a newer difference | None |
+| `FleetCommandTest` | Waits up to 3 s for a fill | Weaker, by a [recorded cost](bug-17-republished-tranche.md) | None |
+| `BenchChecksTest` | Plants its fault in fewer cancels | As strict | None |
+| `MaintenanceTest`, `LostMoveTest`, `StallDetectorTest`, both `RecoveryTest`s, `AuditTest`, `HistoryCheckerTest`, `HttpApiTest` | More cases, or the same on new interfaces | As strict or stricter | None |
+| The fault check's workloads | Optional additions | As strict: they draw no random number when off | None |
+| `write_upgrade_fixture.py` | Optional overloads, and the late orders two hours earlier | As strict | None |
+| `StoredShard`, `MoveAudit` | After a lost departure, limits, supply and message sources are checked only from 72 hours later. A repair's digest is not compared | **Weaker.** The logs lack those fills, but unaffected trees are exempt too. `audit` prints the start | **Open** |
+| `history_damage_spreads.py`, a reproduction outside the repository | Repeats load and restart until both peers copy a snapshot | Stricter: no undamaged node may report damage. It repeats only a precondition | None |
+| `now_cursor_loses_events.py`, likewise | Accepts 503 during the fault | Stricter: a 503 issues no cursor, and a 410 or a repeated event now fails | None |
+| `gateway_now_cursor_loses_events.py`, likewise | Accepts `OUT_OF_RANGE` for the cursor `incomplete` | As strict on silent loss. **Weaker** on resuming: that client must read its schedules again | **Open** |
+
+## Older changes
+
+| Check | Change | Verdict | Repair |
+|---|---|---|---|
+| `UpgradeTest` | Ignored totals, schedules, status and filled energy, and accepted any higher sequence | Weaker | `ReleasedResponses` derives each difference from the new events. Seven planted faults fail on both fixtures |
+| `CHANGE_ORDER` | Ordered calls from 1 s apart, and later under load | Weaker than the promised 0.5 s | A call is dated when its body is read. `ChangeSenderTest` fails on a planted delay. One run with 6 pauses and partitions passed |
+| `MaintenanceTest` | Awaited health before it paused a restored cluster | Weaker | The wait is removed. 5 of 5 runs passed |
+| `strandedWatts`, and a minimum of 0 in `SplitOrderTest` and `ScarceFeeder` | Excused minimum powers | Already restored | None |
+| `ProgressChecker`, sellers | Uses the price below a tranche edge | Right: a sale lowers the load | None |
+| `SettingReader` | Omits base load while a change is pending | Right: the market then shows the wider forecast | None |
+| `LossyRecovery` | Adds lost feeders again | Right: the manual requires it | None |
+| `Backlog` | No fault starts before all commands are answered | Stricter on hangs. Only compound faults meet a backlog | None |
+| `FlowMerger` | Stops when an entry needs one after a backup's end | Right: no later state is known | None |
+| `bench` | Reports a standby's lag separately, and allows 30 s for its set-up | Neither checks correctness | None |
+| Tests that need outside files or Chromium | Skip without them | Unchanged | None |
