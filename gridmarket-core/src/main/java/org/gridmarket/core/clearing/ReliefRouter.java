@@ -264,13 +264,13 @@ final class ReliefRouter implements ReliefExecutor {
         return Math.min(
                 lot.watts(),
                 switch (request.step()) {
-                    case LOCK_BID, RECALL -> lot.watts();
+                    case RECALL -> lot.watts();
                     case ASK ->
                         ownRound
                                 ? lot.watts()
                                 : (long) boundary.getCapacity().getWatts(oppositeRow)
                                         - clearing.getPosition(oppositeRow);
-                    case BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
+                    case BID, LOCK_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
                     case LOCK_ASK -> getGrantableWatts(request, oppositeRow);
                     case SELL -> getFreeWatts(oppositeRow);
                     case BUY, CLOSE -> getFreeWatts(row);

@@ -1,0 +1,8 @@
+# Relief was sold for bids that a substation could not carry
+
+- **Found by** `ReliefFundingPropertiesTest`, in 6 of seeds 1 to 1,500.
+- **Symptom.** A seller filled, its buyers filled only in part, and the rent account paid the rest of the premium.
+- **Cause.** In a search for matching powers, the bids of a subtree can sum to more than its capacity. `ReliefRouter` applied that capacity
+  to `BID`, and not to `LOCK_BID`.
+- **Fix.** It applies to both.
+- **Test.** That test fails two of its default seeds without the fix, and none of the 1,500 with it.
