@@ -266,7 +266,8 @@ final class Crosser {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
                 || book.isOverloaded(row)
-                || mayCurtailCrossed(row)
+                || isCurtailing(row)
+                || isCurtailing(Horizon.toOppositeRow(row))
                 || book.reliefReservations.conflictsWithLock(order, slot)
                 || book.reliefReservations.sumLockedWh(order) > 0
                 || !book.coversRestOfSlot(order, slot)
@@ -279,10 +280,11 @@ final class Crosser {
         return matcher.computeCrossableWatts(order, slot);
     }
 
-    /** A cut below zero can take opposite fills together. Crossing them again would hide that cut from the parent. */
-    private boolean mayCurtailCrossed(int row) {
-        return book.boundary.mustCurtailBelowZero(row)
-                || book.boundary.mustCurtailBelowZero(Horizon.toOppositeRow(row));
+    /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */
+    private boolean isCurtailing(int row) {
+        return book.boundary.isTargetMandatory(row)
+                || book.positions.getFloor(row)
+                        > Math.min(book.positions.getWatts(row), book.boundary.getCurtailmentLimit(row));
     }
 
     private void execute(int order, int slot, long start, int importWatts) {

@@ -141,7 +141,7 @@ final class Curtailer {
 
     /**
      * Curtails each remainder together with as much of the feeder's opposite fills: all of it where no turn is possible, and
-     * otherwise the part for which the feeder's own capacity has no room.
+     * otherwise the part for which the feeder's capacity or mandatory target has no room.
      */
     private void crossRemainders() {
         for (Remainder remainder : listRemainders()) {
@@ -153,7 +153,9 @@ final class Curtailer {
             long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
             if (book.offers.findCrossingSlot(Horizon.toSlot(row)) != Horizon.toSlot(row)) {
                 long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
-                watts -= Math.max(0, book.boundary.getCapacity().getWatts(oppositeRow) - flowWatts);
+                long limitWatts =
+                        Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
+                watts -= Math.max(0, limitWatts - flowWatts);
             }
             watts = Math.min(watts, oppositeWatts);
             if (watts > 0) {

@@ -138,6 +138,49 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
+    /** The last turn leaves the buy 2 kW against the flexible sell, and the substation allows no export. */
+    @Test
+    void remainderIsCurtailedWithTheLocalSellThatAnAncestorCannotCarry() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "buyer", Side.BUY, 7000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "seller", Side.SELL, 11_000, ServiceLevel.SILVER);
+        grid.place("a", sell(1000).withPower(2000).withLevel(ServiceLevel.GOLD));
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 2000, 0);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("buyer")).isZero();
+    }
+
+    /** The flow must stay between 2 and 2.5 kW of export while there is a buy. */
+    @Test
+    void curtailmentOfFixedPowersEndsBelowAnOverload() {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "large-seller", Side.SELL, 11_000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "small-buyer", Side.BUY, 2000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "small-seller", Side.SELL, 7000, ServiceLevel.GOLD);
+        grid.place("a", buy(3500).withPower(7000).withLevel(ServiceLevel.BRONZE));
+        placeFixedOrder(grid, "large-buyer", Side.BUY, 3000, ServiceLevel.SILVER);
+        setBaseLoad(grid, "gsp", 22_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 2500, 2500);
+        grid.runTicks(240);
+        int eventCount = grid.getEvents().size();
+        grid.runPriceRounds();
+
+        assertThat(grid.getEvents().size()).isEqualTo(eventCount);
+        grid.finishAudit();
+    }
+
+    private static void placeFixedOrder(TestGrid grid, String deviceId, Side side, int watts, ServiceLevel level) {
+        grid.enrolDevice(new Device(deviceId, "home-" + deviceId, "left", DeviceKind.BATTERY, watts, watts, watts));
+        grid.place(deviceId, TestOrder.of(side, watts / 2).withPower(watts).withLevel(level));
+        grid.runPriceRounds();
+    }
+
     private static void enrolVehicle(TestGrid grid, String deviceId, String feederId) {
         grid.enrolDevice(new Device(deviceId, "home-" + deviceId, feederId, DeviceKind.EV, 7000, 7000));
     }
