@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.Units;
 import org.gridmarket.core.supply.FeederSlices;
 
 /** Applies the results of a balancing round to a feeder's accounts and queue. */
@@ -32,6 +33,11 @@ final class BalancingHandler implements FeederSlices.Listener {
         if (isFillWaiting(slot)) {
             onDepthGranted(slot);
         }
+    }
+
+    @Override
+    public long computeFreeWh(int row) {
+        return Units.computeEnergyWh(book.offers.getFreeWatts(row), book.horizon.getSlotSeconds());
     }
 
     @Override

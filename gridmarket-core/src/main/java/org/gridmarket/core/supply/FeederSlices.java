@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
@@ -36,6 +37,9 @@ public final class FeederSlices {
 
         /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
         boolean isFillWaiting(int slot);
+
+        /** Returns the energy that the free headroom of {@code row} can take. */
+        long computeFreeWh(int row);
     }
 
     private final Boundary boundary;
@@ -457,8 +461,9 @@ public final class FeederSlices {
 
     private long computeDemandWh(int slot, Direction direction) {
         long epochSlot = horizon.toEpochSlot(slot);
-        long waitingWh =
-                waitingFills.sumDemandsWh(epochSlot, direction) + waitingReleases.sumDemandsWh(epochSlot, direction);
+        LongSupplier freeWh = () -> listener.computeFreeWh(Horizon.toRow(slot, direction));
+        long waitingWh = waitingFills.sumDemandsWh(epochSlot, direction, freeWh)
+                + waitingReleases.sumDemandsWh(epochSlot, direction, freeWh);
         return waitingWh > 0 ? IntegerMath.saturate(waitingWh) : getSlice(slot).computeMinDemandWh(direction);
     }
 

@@ -3,6 +3,8 @@ package org.gridmarket.core.supply;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -18,18 +20,21 @@ final class WaitingTrades {
         demandsWhByKey.put(toKey(epochSlot, direction.getIndex(), order), energyWh);
     }
 
-    long sumDemandsWh(long epochSlot, Direction direction) {
+    /** @param freeWh the headroom, which each demand has counted for itself. It bounds the sum, but not below the largest demand */
+    long sumDemandsWh(long epochSlot, Direction direction, LongSupplier freeWh) {
         if (demandsWhByKey.isEmpty()) {
             return 0;
         }
         int index = direction.getIndex();
         long sumWh = 0;
+        long maxWh = 0;
         for (long demandWh : demandsWhByKey
                 .subMap(toKey(epochSlot, index, 0), toKey(epochSlot, index + 1, 0))
                 .values()) {
             sumWh += demandWh;
+            maxWh = Math.max(maxWh, demandWh);
         }
-        return sumWh;
+        return sumWh == maxWh ? sumWh : IntegerMath.clamp(freeWh.getAsLong(), maxWh, sumWh);
     }
 
     boolean hasDemand(long epochSlot) {

@@ -46,6 +46,7 @@ class SmallFeederTest {
                 .addNode("large", "gsp", 7_490_000)
                 .addDevices("left", "a")
                 .addDevices("right", "c")
+                .addDevices("large", "e")
                 .addSetup(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), BASE_WATTS))))
                 .assignShards(shardCount)
                 .build();
@@ -96,6 +97,21 @@ class SmallFeederTest {
         grid.runPriceRounds();
 
         assertThat(sumAmounts("a")).isEqualTo(5000L * MIDDLE_PRICE);
+    }
+
+    @Test
+    void ordersThatShareTheHeadroomRequestItsDepthOnce() {
+        buildTree(1, 10_000, 8000);
+        grid.enrolDevice(TestGrid.createDevice("b", "left"));
+        grid.place("a", buy(5000));
+        grid.place("b", buy(5000));
+
+        for (int tick = 0; tick < TIMEOUT_TICK_COUNT && grid.sumEnergyWh("a") + grid.sumEnergyWh("b") < 5000; tick++) {
+            grid.runTicks(1);
+        }
+
+        assertThat(sumAmounts("a") + sumAmounts("b")).isEqualTo(5000L * MIDDLE_PRICE);
+        assertThat(grid.place("e", buy(2000)).sumAmounts()).isEqualTo(2000L * MIDDLE_PRICE);
     }
 
     @Test
