@@ -6,3 +6,13 @@
 - **Fix:** A fill fits only if its mean price is inside the limit.
 - **Test:** `FirmPriceTest.tighterLimitPriceReleasesTheFillsBeyondIt`, which fails without the fix.
 - **Cost:** A client that lowers its limit price now gives up the dearer fills, at the price of a release.
+
+## A slot with several prices
+
+- **Symptom:** A slot filled at £100 and £160/MWh was kept whole under a limit of £140, and released whole under £120.
+- **Cause:** A fill stored only its total amount.
+- **Fix:** `FillPrices` keeps the energy at each price, for fills that have more than one. The parts beyond the limit are released, and count as paid at their own prices.
+  Every other release still counts at the mean. A home's opposite fill is now priced by the cheapest part, or selling at the mean and releasing the dear part would gain money.
+- **Test:** `FirmPriceTest.tighterLimitPriceReleasesOnlyThePartOfASlotBeyondIt` and `tighterLimitPriceReleasesTheDearTrancheOfOneTrade` fail without the fix. `ReferenceFeeder`
+  keeps the price of every Wh.
+- **Cost:** 16 bytes for each price of such a fill, up to 32 prices, and two more price evaluations in a trade. A fill stored by an earlier release has only its mean.

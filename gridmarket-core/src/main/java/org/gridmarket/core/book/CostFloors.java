@@ -38,7 +38,7 @@ final class CostFloors {
 
     /** Returns the floor that {@code fill} sets. The fill must have energy. */
     static int computeFloor(Schedule schedule, int fill) {
-        return (int) -Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill));
+        return -schedule.getPrices().getLowestCost(fill);
     }
 
     private void addFloor(int slot, int floor, int sign) {

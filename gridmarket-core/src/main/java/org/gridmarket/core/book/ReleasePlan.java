@@ -17,15 +17,21 @@ final class ReleasePlan {
         for (int fill = 0; fill < schedule.size(); fill++) {
             boolean fits = !orders.isCancelled(order)
                     && schedule.getStart(fill) >= orders.getEarliestStart(order)
-                    && schedule.getEnd(fill) <= orders.getDeadline(order)
-                    && !exceedsLimitPrice(orders, order, schedule, fill);
+                    && schedule.getEnd(fill) <= orders.getDeadline(order);
             boolean overlaps = reliefFill >= 0 && schedule.getStart(fill) < schedule.getEnd(reliefFill);
             int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
             reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
             int watts = Math.min(schedule.getWatts(fill), maxWatts);
             keptWatts[fill] = fits && !orders.isBelowMinimum(order, watts) ? watts : 0;
             keptSeconds[fill] = schedule.getSeconds(fill);
-            if (keptWatts[fill] < schedule.getWatts(fill)) {
+        }
+        // A fill can be shortened only once the fills on top of it are planned.
+        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+            long acceptableWh = schedule.getPrices().computeAcceptableWh(fill, orders.getMaxCost(order));
+            if (acceptableWh < getKeptWh(fill)) {
+                keepEnergy(schedule, fill, acceptableWh, orders.getMinWatts(order), keptWatts[fill]);
+            }
+            if (getReleasedWatts(schedule, fill) > 0) {
                 releasing = true;
                 excessWh -= getReleasedWh(schedule, fill);
             }
@@ -44,7 +50,7 @@ final class ReleasePlan {
     }
 
     static boolean exceedsLimitPrice(OrderTable orders, int order, Schedule schedule, int fill) {
-        return schedule.getAmount(fill) > (long) orders.getMaxCost(order) * schedule.getEnergyWh(fill);
+        return schedule.getPrices().computeAcceptableWh(fill, orders.getMaxCost(order)) < schedule.getEnergyWh(fill);
     }
 
     /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. Under another fill it keeps {@code minWatts}. */

@@ -115,11 +115,13 @@ final class Releaser {
     }
 
     /** Returns whether the slice would lower the refund of the fill's planned release, after {@code releasedWh} in its slot. */
-    private boolean losesRefund(int row, int fill, long releasedWh) {
+    private boolean losesRefund(int order, int row, int fill, long releasedWh) {
         long energyWh = plan.getReleasedWh(schedule, fill);
         return book.maker.computeSpread(row, releasedWh + energyWh) - book.maker.computeSpread(row, releasedWh)
                         > MAX_IGNORED_LOSS
-                && computeValue(row, releasedWh, energyWh) + schedule.prorateAmount(fill, energyWh) > MAX_IGNORED_LOSS;
+                && computeValue(row, releasedWh, energyWh)
+                                + schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order))
+                        > MAX_IGNORED_LOSS;
     }
 
     private long computeValue(int row, long releasedWh, long energyWh) {
@@ -190,10 +192,11 @@ final class Releaser {
             releasedWh = row == previousRow ? releasedWh : 0;
             previousRow = row;
             if (watts > trader.getReducibleWatts(order, fill, FillKind.RELEASE)
-                    || !canReleaseAtQuote(row, fill, releasedWh, quoteVersion)) {
+                    || !canReleaseAtQuote(order, row, fill, releasedWh, quoteVersion)) {
                 return -1;
             }
             releasedWh += plan.getReleasedWh(schedule, fill);
+            schedule.getPrices().beginTrade(fill, plan.getReleasedWh(schedule, fill), orders.getMaxCost(order));
             if (plan.isShortened(schedule, fill)) {
                 schedule.shorten(fill, plan.getKeptSeconds(fill), 0);
             }
@@ -203,16 +206,18 @@ final class Releaser {
     }
 
     /** Returns whether the release executes at once, and no worse than at the fill's own price or the quote's. */
-    private boolean canReleaseAtQuote(int row, int fill, long releasedWh, long quoteVersion) {
+    private boolean canReleaseAtQuote(int order, int row, int fill, long releasedWh, long quoteVersion) {
         long energyWh = plan.getReleasedWh(schedule, fill);
         int price = book.quotes.getPrice(quoteVersion, Horizon.toSlot(row));
         long quotedValue = price == Boundary.NO_PRICE
                 ? Long.MIN_VALUE
                 : energyWh * Horizon.toDirection(row).getSign() * price;
         return !book.slices.isSuspended(Horizon.toSlot(row))
-                && !losesRefund(row, fill, releasedWh)
+                && !losesRefund(order, row, fill, releasedWh)
                 && computeValue(row, releasedWh, energyWh)
-                        <= Math.max(quotedValue, -schedule.prorateAmount(fill, energyWh));
+                        <= Math.max(
+                                quotedValue,
+                                -schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order)));
     }
 
     void transfer(Codec codec) {

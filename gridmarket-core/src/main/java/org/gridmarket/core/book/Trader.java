@@ -139,7 +139,7 @@ final class Trader {
         }
         int slot = horizon.getSlot(schedule.getStart(fill));
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
-        long paidAmount = schedule.prorateAmount(fill, -energyWh);
+        long paidAmount = removePaidEnergy(order, fill, -energyWh);
         long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
         long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
         long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
@@ -220,7 +220,10 @@ final class Trader {
         int energyWh = computeChangeWh(fill, newWatts);
         long minAmount = kind == FillKind.FILL
                 ? (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh
-                : -schedule.prorateAmount(fill, -energyWh);
+                : -removePaidEnergy(order, fill, -energyWh);
+        if (kind == FillKind.FILL && !crossed) {
+            recordMarginalCosts(order, slot, fill, energyWh);
+        }
         long maxAmount = switch (kind) {
             case FILL -> Long.MAX_VALUE;
             case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
@@ -231,7 +234,36 @@ final class Trader {
         if (kind == FillKind.RELEASE) {
             book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
         }
-        updateFill(order, slot, fill, newWatts, kind, amount, amount - value);
+        if (kind == FillKind.FILL && crossed) {
+            recordUniformCost(order, fill, energyWh, amount);
+        }
+        updateFill(
+                order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
+    }
+
+    /** Takes {@code energyWh} out of the fill's prices, and returns what the device paid for it. */
+    private long removePaidEnergy(int order, int fill, int energyWh) {
+        long amount = schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order));
+        schedule.getPrices().beginTrade(fill, energyWh, orders.getMaxCost(order));
+        return amount;
+    }
+
+    /** Records the costs at which {@code energyWh} is about to trade. */
+    private void recordMarginalCosts(int order, int slot, int fill, int energyWh) {
+        schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        for (long startWh = 0; startWh < energyWh; ) {
+            int cost = Math.max(book.maker.computeCost(row, startWh), book.workspace.homeBookings.getCostFloor(slot));
+            long flatWh = book.maker.limitByCost(row, energyWh, cost);
+            long endWh = flatWh > startWh ? flatWh : energyWh;
+            schedule.getPrices().addEnergy(fill, cost, endWh - startWh);
+            startWh = endWh;
+        }
+    }
+
+    private void recordUniformCost(int order, int fill, int energyWh, long amount) {
+        schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
+        schedule.getPrices().addEnergy(fill, (int) (amount / Math.max(1, energyWh)), energyWh);
     }
 
     /** Returns the amount of a release of {@code -energyWh} after the order's {@linkplain ReleaseCredits credit}, if it has one. */
@@ -280,7 +312,8 @@ final class Trader {
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh);
-        updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value);
+        recordUniformCost(order, fill, energyWh, amount);
+        updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
 
@@ -288,9 +321,16 @@ final class Trader {
         return (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);
     }
 
-    /** Records a posted trade of {@code amount} in the event, the schedule and the position. */
+    /** Records a posted trade of {@code amount} in the event and the position, and adds {@code paidAmount} to the fill's. */
     private void updateFill(
-            int order, int slot, int fill, int newWatts, FillKind kind, long amount, long releaseMargin) {
+            int order,
+            int slot,
+            int fill,
+            int newWatts,
+            FillKind kind,
+            long amount,
+            long releaseMargin,
+            long paidAmount) {
         int sign = orders.getDirection(order).getSign();
         int watts = newWatts - schedule.getWatts(fill);
         int energyWh = computeChangeWh(fill, newWatts);
@@ -305,11 +345,7 @@ final class Trader {
         orders.addFilledWh(order, energyWh);
         boolean givesRelief = schedule.givesRelief(fill);
         int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
-        schedule.update(
-                fill,
-                newWatts,
-                schedule.getAmount(fill)
-                        + (kind == FillKind.RELEASE ? -schedule.prorateAmount(fill, -energyWh) : amount));
+        schedule.update(fill, newWatts, schedule.getAmount(fill) + paidAmount);
         movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);
         if (watts < 0) {
             wakeSiblings(order, slot);

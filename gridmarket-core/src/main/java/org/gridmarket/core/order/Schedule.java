@@ -20,14 +20,19 @@ public final class Schedule {
     /** A long of {@code amount << DURATION_BITS | duration}. */
     private static final int AMOUNT_AND_DURATION = 2;
 
-    private static final int STRIDE = 4;
+    static final int STRIDE = 4;
 
     public static final int MAX_SIZE = ArrayColumn.MAX_LENGTH / STRIDE;
 
     private static final int DURATION_BITS = 11;
 
     private final int[] cells = new int[ArrayColumn.MAX_LENGTH];
+    private final FillPrices prices = new FillPrices(this);
     private int size;
+
+    public FillPrices getPrices() {
+        return prices;
+    }
 
     public int size() {
         return size;
@@ -135,6 +140,7 @@ public final class Schedule {
 
     /** Sets the power and amount of a fill. A fill with no power is removed, which renumbers the later ones. */
     public void update(int fill, int watts, long amount) {
+        prices.finishTrade(fill, watts == 0);
         if (watts == 0) {
             size--;
             System.arraycopy(cells, (fill + 1) * STRIDE, cells, fill * STRIDE, (size - fill) * STRIDE);
@@ -146,6 +152,7 @@ public final class Schedule {
 
     /** Cuts a fill to its first {@code seconds}, so that it gives no relief. No other fill may lie on top of it. */
     public void shorten(int fill, int seconds, long amount) {
+        prices.moveEnd(fill, getStart(fill) + seconds);
         cells[fill * STRIDE + WATTS] = getWatts(fill);
         setAmountAndDuration(fill, amount, seconds);
     }
@@ -173,9 +180,13 @@ public final class Schedule {
     void load(ArrayColumn column, int row) {
         size = column.getLength(row) / STRIDE;
         column.copyTo(row, cells);
+        while (size > 0 && getWatts(size - 1) == 0) {
+            size--;
+        }
+        prices.load(cells, size * STRIDE, column.getLength(row));
     }
 
     void store(ArrayColumn column, int row) {
-        column.set(row, cells, size * STRIDE);
+        column.set(row, cells, prices.store(cells, size * STRIDE));
     }
 }

@@ -21,6 +21,7 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,51 @@ class FirmPriceTest {
         assertThat(grid.amend("a", order.withLimitPrice(ENERGY_PRICE)).filledWh())
                 .isEqualTo(5000);
         assertThat(grid.getFlowWatts("feeder", 2)).isZero();
+    }
+
+    /** Half of the fill has the energy price, and half is worse by 6,000. The limits lie on both sides of the mean. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 2000", "BUY, 4000", "SELL, 2000", "SELL, 4000"})
+    void tighterLimitPriceReleasesOnlyThePartOfASlotBeyondIt(Side side, int maxPremiumPrice) {
+        int sign = side.getDirection().getSign();
+        grid.place("a", TestOrder.of(side, 2000));
+        grid.setPrice("feeder", 1, ENERGY_PRICE + sign * 6000);
+        grid.runPriceRounds();
+        grid.amend("a", TestOrder.of(side, 4000));
+        grid.getShard("feeder").restart();
+        grid.advanceTo(toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS);
+
+        RecordedEvent decision =
+                grid.amend("a", TestOrder.of(side, 4000).withLimitPrice(ENERGY_PRICE + sign * maxPremiumPrice));
+
+        assertThat(decision.filledWh()).isEqualTo(3000);
+        assertThat(decision.sumAmounts()).isEqualTo(-sign * 1000L * (ENERGY_PRICE + sign * 6000));
+        assertThat(grid.cancel("a").sumAmounts()).isEqualTo(-sign * 1000L * ENERGY_PRICE);
+        grid.finishAudit();
+    }
+
+    /** The sale is priced at the cheap part, or the refund of the dear part would leave the home a gain with no net flow. */
+    @Test
+    void tighterLimitPriceReleasesTheDearTrancheOfOneTrade() {
+        grid.publishSupply(
+                "feeder",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(ENERGY_PRICE, 2000),
+                new Tranche(3 * ENERGY_PRICE, 100_000));
+        grid.runPriceRounds();
+        grid.place("a", buy(2000));
+        grid.place("b", buy(5000));
+        grid.submit("a", Action.PLACE, "sale", sell(1000), Command.NO_QUOTE);
+
+        RecordedEvent decision = grid.amend("a", buy(2000).withLimitPrice(2 * ENERGY_PRICE));
+
+        assertThat(decision.sumAmounts()).isEqualTo(-1000L * 3 * ENERGY_PRICE);
+        assertThat(grid.listEvents("a").stream()
+                        .mapToLong(RecordedEvent::sumAmounts)
+                        .sum())
+                .isZero();
+        grid.finishAudit();
     }
 
     @Test

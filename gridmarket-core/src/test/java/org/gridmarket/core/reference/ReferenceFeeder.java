@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
@@ -31,6 +32,9 @@ final class ReferenceFeeder {
         long endSecond;
         long watts;
         long amount;
+
+        /** The cost of each Wh. */
+        List<Long> costs = new ArrayList<>();
 
         long toEnergyWh(long power) {
             return power * (endSecond - startSecond) / 3600;
@@ -60,7 +64,7 @@ final class ReferenceFeeder {
         List<Fill> latestFirst = listFills(deviceId);
         Collections.reverse(latestFirst);
         for (Fill fill : latestFirst) {
-            releaseFill(fill, keptWatts.get(fill));
+            releaseFill(fill, keptWatts.get(fill), countAcceptableWh(fill, order));
             released &= fill.watts == keptWatts.get(fill);
         }
         fills.removeIf(fill -> fill.watts == 0);
@@ -74,10 +78,7 @@ final class ReferenceFeeder {
         Map<Fill, Long> keptWatts = new HashMap<>();
         List<Fill> fillsByDescendingCost = listFills(deviceId);
         fillsByDescendingCost.forEach(fill -> keptWatts.put(
-                fill,
-                order.energyWh() > 0 && isInWindow(fill, order) && isInLimitPrice(fill, order)
-                        ? Math.min(fill.watts, order.watts())
-                        : 0));
+                fill, order.energyWh() > 0 && isInWindow(fill, order) ? computeAcceptableWatts(fill, order) : 0));
         fillsByDescendingCost.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
         Collections.reverse(fillsByDescendingCost);
         for (Fill fill : fillsByDescendingCost) {
@@ -93,7 +94,7 @@ final class ReferenceFeeder {
     }
 
     /** A release is a reverse trade. The device gets the worse of its value now and what was paid for it. */
-    private void releaseFill(Fill fill, long keptWatts) {
+    private void releaseFill(Fill fill, long keptWatts, long acceptableWh) {
         Side reverseSide = fill.side == Side.BUY ? Side.SELL : Side.BUY;
         long headroomWatts = givesRelief(fill)
                 ? fill.slot.getLimitWatts(reverseSide) - sumUsedWatts(fill.slot, reverseSide)
@@ -105,6 +106,19 @@ final class ReferenceFeeder {
             value += fill.slot.tradeOneWh(reverseSide);
         }
         long paid = oldWh == 0 ? 0 : Math.floorDiv(fill.amount * (oldWh - fill.getEnergyWh()), oldWh);
+        // The Wh beyond the limit price go first, and then a proportional sample of the others.
+        boolean partlyAcceptable = acceptableWh > 0 && acceptableWh < oldWh;
+        long newWh = fill.getEnergyWh();
+        List<Long> cheapest = fill.costs.stream()
+                .sorted()
+                .limit(partlyAcceptable ? Math.max(newWh, acceptableWh) : oldWh)
+                .toList();
+        if (partlyAcceptable && newWh < oldWh) {
+            paid = fill.amount - Math.floorDiv(cheapest.stream().reduce(0L, Long::sum) * newWh, cheapest.size());
+        }
+        fill.costs = LongStream.rangeClosed(1, newWh)
+                .mapToObj(count -> cheapest.get((int) ((count * cheapest.size() - 1) / newWh)))
+                .collect(Collectors.toCollection(ArrayList::new));
         fill.amount -= paid;
         paymentsByDeviceId.merge(fill.deviceId, Math.max(value, -paid), Long::sum);
     }
@@ -162,14 +176,13 @@ final class ReferenceFeeder {
         long maxWatts = Math.min(order.watts() - pendingWatts, heldWatts + computeHeadroomWatts(fill.slot, order));
         long maxWh =
                 Math.min(fill.toEnergyWh(maxWatts), fill.getEnergyWh() + order.energyWh() - sumFilledWh(fill.deviceId));
-        long maxCost = order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
-                ? Long.MAX_VALUE
-                : order.side() == Side.BUY ? order.limitPrice() : -order.limitPrice();
+        long maxCost = getMaxCost(order);
         while (fill.getEnergyWh() < maxWh && fill.slot.computeNextCost(order.side()) <= maxCost) {
             long cost = fill.slot.tradeOneWh(order.side());
             long energyWh = fill.getEnergyWh() + 1;
             fill.watts = energyWh == fill.toEnergyWh(maxWatts) ? maxWatts : fill.toWatts(energyWh);
             fill.amount += cost;
+            fill.costs.add(cost);
             paymentsByDeviceId.merge(fill.deviceId, cost, Long::sum);
         }
     }
@@ -193,10 +206,20 @@ final class ReferenceFeeder {
         return fill.startSecond == Math.max(nowSecond, fill.slot.startSecond) && fill.endSecond == fill.slot.endSecond;
     }
 
-    private static boolean isInLimitPrice(Fill fill, TestOrder order) {
+    private static long countAcceptableWh(Fill fill, TestOrder order) {
+        return fill.costs.stream().filter(cost -> getMaxCost(order) >= cost).count();
+    }
+
+    private static long computeAcceptableWatts(Fill fill, TestOrder order) {
+        long watts = Math.min(fill.watts, order.watts());
+        long acceptableWh = countAcceptableWh(fill, order);
+        return acceptableWh < fill.toEnergyWh(watts) ? fill.toWatts(acceptableWh) : watts;
+    }
+
+    private static long getMaxCost(TestOrder order) {
         return order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
-                || fill.amount
-                        <= fill.getEnergyWh() * (order.side() == Side.BUY ? order.limitPrice() : -order.limitPrice());
+                ? Long.MAX_VALUE
+                : order.side() == Side.BUY ? order.limitPrice() : -order.limitPrice();
     }
 
     private static boolean isInWindow(Fill fill, TestOrder order) {
