@@ -8,4 +8,9 @@
 - **Test.** `SliceValueTest.republishedTrancheThatTheLoadHasUsedIsNotSold` and `MoneyPropertiesTest`. Both failed without the fix.
 - **Cost.** For two rounds after a publication or a large forecast change, orders queue, releases are pending and named quotes are refused.
   `FleetCommandTest` expected a fill among the first decisions after a publication, and now waits for one.
-- **Open.** The supply point cannot measure a feeder that is cut off, so the others can sell a new tranche that its load has used.
+- **Partition.** The level leaves out a feeder that is cut off, so the others sold a new tranche that its load had used. Feeders now report all their imports
+  at every review. Until all have been measured on a new curve, none prices better than the whole curve at the reported imports.
+  `SliceValueTest.republishedTrancheThatACutOffFeederHasReportedAsUsedIsNotSold` failed without that.
+- **Open: no fix is possible** for load that the feeder has not reported. The others receive the same messages whether it has bought nothing or
+  the whole tranche, so either price is wrong in one of the two runs. To wait would stop trades inside their own headroom, which must continue
+  during a partition. `SliceValueTest.republishedTrancheThatACutOffFeederHasUsedIsNotSold` is an expected failure.

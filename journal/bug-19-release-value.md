@@ -9,9 +9,8 @@
   level could miss each other in every round. Each part of a release was capped by itself, which `ReleaseCredits` now prevents.
 - **Test.** `SliceValueTest.releaseIsRefundedInTheTrancheOfTheSupplyPoint` and `releaseInPartsAcrossAnEdgeIsRefundedWhatWasPaid`, which
   failed without the fix, and `MoneyPropertiesTest.homeThatTradesAlonePaysAndIsRefundedTheMeritOrderCost`.
-- **Cost.** A large cancel can take several rounds, and keeps its headroom meanwhile.
-- **Open.** A feeder that is cut off releases on its own slice.
-- **Regression, open.** An independent test of the fix found a cancel of 3.3 kWh pending for 18 to 39 s, also in the running slot, on a feeder
-  with 1/750 of the ratings in a narrow tranche. Each round brings one share of the tranche, and each part restarts the timeout. The vehicle is
-  billed meanwhile: 58 Wh against 9. A fixed timeout would refund the rest on the emptied slice again, so none was added.
-  `SliceValueTest.cancelInANarrowTrancheIsReleasedWithinThreeSeconds` is an expected failure.
+- **Cost.** A large cancel is pending for up to 3 s, and keeps its headroom meanwhile. [The first fix](bug-slow-depth-rounds.md) took up to 39 s.
+- **Open: no fix is possible** on a feeder that is cut off, while an event's amount is final. It receives the same messages whether its siblings have
+  sold back their part of the dear tranche or not. A refund at that tranche's price would then pay twice for the same energy. To wait would keep and
+  bill a cancelled fill for as long as the partition lasts. So it releases on its own slice.
+  `SliceValueTest.releaseOnACutOffFeederIsRefundedInTheTrancheOfTheSupplyPoint` is an expected failure.

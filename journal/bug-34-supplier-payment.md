@@ -10,10 +10,11 @@
   Suspending only the feeder that left its tranche, and committing out-of-tranche load first, were tried and did not suffice.
 - **Test.** `SliceValueTest` and `MoneyPropertiesTest`, which failed without the fix. In `SupplyDepthTest`, a cut-off fill's excess is now
   expected in the supply spread instead of at the supplier.
-- **Cost.** A large order can be answered `partial` and complete over several rounds. Each relief trade adds a round.
-  The slices had paid the supplier correctly where equal feeders crossed an edge together in the last tick, which the new rule does not.
-- **Open.** These have expected failures in `SliceValueTest`. Two feeders that cross an edge together in a slot's last tick underpay the
-  supplier, and the spread keeps the difference. A fill in the running slot, or one whose minimum power exceeds its share of a tranche, pays
-  the dearer tranche. An order also does so for up to £1 at its command, and on a cut-off feeder.
-  Two limit-priced orders on different feeders can also take the last depth of a tranche from each other, so that one fills by 1 Wh in each
-  round. No amount is wrong. Keeping unmet demand for the next round's level did not end that, and stalled releases at an edge.
+- **Cost.** A large order can be answered `partial` and complete after a round. Each relief trade adds a round.
+- **Later fixes.** See [the last trades on a curve](bug-supplier-last-trades.md) and [slow rounds](bug-slow-depth-rounds.md). A fill in the running slot
+  now waits too, if its spread exceeds 25p and more power can deliver the same energy after the timeout.
+  `SliceValueTest.fillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold` failed without that.
+- **Open: no fix is possible** for a trade that executes before a round, while an event's amount is final. Its feeder cannot know whether a sibling
+  is selling the cheap tranche at that moment, so only its slice is safe. That holds for a cut-off feeder, a timeout, up to £1 at a command, and a
+  fill in the running slot that would lose energy by waiting.
+  `SliceValueTest.fullPowerFillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold` is an expected failure.

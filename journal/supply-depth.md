@@ -124,8 +124,8 @@ no mark from a feeder without load.
 
 The files for bugs 17 to 19 and 34 describe later changes to the waits and to the supplier's payment.
 
-A feeder gets at most its share of a tranche's width in one round. A large order on a small feeder therefore needs many rounds in a narrow
-tranche. With a limit price it fills slowly, and without one it times out and pays spread. A subtree that is cut off does not balance itself.
+A feeder got at most its share of a tranche's width in one round, [until rounds moved each edge by itself](bug-slow-depth-rounds.md).
+A subtree that is cut off does not balance itself.
 
 A gain can be posted at the feeder that receives the load, so the supplier's payment and the spread are meaningful only as sums over a tree.
 
