@@ -425,6 +425,26 @@ class ReliefTest {
         grid.finishAudit();
     }
 
+    /** Each bid fits the substation's remaining 5 kW, but the seller needs both. */
+    @Test
+    void matchingBidsMustFitTheirSubstationTogether() {
+        TestGrid grid = describeTree("gsp", 4)
+                .addNode("far", "gsp", 100_000)
+                .addDevices("far", "e")
+                .build();
+        grid.setLimits("substation", 15_000, 15_000);
+        grid.enrolDevice(new Device("seller", "home-seller", "far", DeviceKind.BATTERY, 8000, 8000, 8000));
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        List.of("b", "d").forEach(deviceId -> grid.place(deviceId, buy(2000)));
+        grid.place("e", buy(5000).withLimitPrice(ENERGY_PRICE));
+
+        grid.place("seller", sell(4000).withLimitPrice(ASK_PRICE));
+        grid.runPriceRounds();
+
+        assertThat(sumFilledWh(grid, "seller")).isZero();
+    }
+
     @Test
     void offerBelowTheBuyersMinimumJoinsADearerOne() {
         TestGrid grid = describeTree("substation", 4).build();
