@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -24,6 +26,7 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.DiskSpace;
+import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -144,6 +147,19 @@ public final class ControlPlane implements AutoCloseable {
                         view, responses.stream().map(CompletableFuture::join).toList()));
     }
 
+    /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} within its {@code limit}. It blocks. */
+    public void checkMemory(List<String> nodeIds, long addedBytes, ToLongFunction<MarketMemory> limit) {
+        for (String id : nodeIds) {
+            NodeStatus status = peers.fetchStatus(id);
+            MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
+            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > limit.applyAsLong(memory)) {
+                throw new InvalidInputException(
+                        id + " has no memory for " + (addedBytes >> 10) + " KiB more: its markets take "
+                                + (memory.usedBytes() >> 20) + " of " + (limit.applyAsLong(memory) >> 20) + " MiB");
+            }
+        }
+    }
+
     private CompletableFuture<NodeStatus> requestStatus(Member member) {
         return peers.requestStatus(member.getId())
                 .exceptionally(failure -> NodeStatus.getDefaultInstance())
@@ -159,6 +175,7 @@ public final class ControlPlane implements AutoCloseable {
                 .setDiskFreeBytes(disk.freeBytes())
                 .setDiskTotalBytes(disk.totalBytes())
                 .setDiskState(disk.getState())
+                .setMemoryUsedBytes(shardHost.getMarketMemory().usedBytes())
                 .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
                 .setMemoryState(shardHost.getMarketMemory().getState())
                 .putAllParameterHashes(listLeaders().stream()

@@ -10,6 +10,7 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
@@ -18,10 +19,12 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.shard.MarketMemory;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -78,8 +81,8 @@ final class MarketAdministration {
         ChangeTicket ticket = ChangeTickets.findCurrent();
         long startMillis = ticket == null ? marketMillis : ticket.getStartMillis();
 
-        ControlView placed =
-                proposer.updateState(view -> ControlChanges.addFeeder(view, MarketDefinitions.fromNode(feeder, 0)));
+        ControlView placed = proposer.updateState(
+                view -> placeFeeder(view, feeder, MemoryModel.estimateForecastBytes(baseLoads, marketMillis)));
         try {
             Futures.await(client.getOperations().apply(addition));
             // Neither an earlier attempt nor a later forecast may keep the feeder from being attached.
@@ -96,6 +99,17 @@ final class MarketAdministration {
                     .asRuntimeException();
         }
         return placed;
+    }
+
+    private ControlChange placeFeeder(ControlView view, NetworkNode feeder, long forecastBytes) {
+        ControlChange change = ControlChanges.addFeeder(view, MarketDefinitions.fromNode(feeder, 0));
+        for (MarketAssignment market : change.getMarketsList()) {
+            control.checkMemory(
+                    view.getReplicaNodeIds(market.getShardId()),
+                    MemoryModel.estimateMarketBytes(view.getParameters(), 0) + forecastBytes,
+                    forecastBytes > 0 ? MarketMemory::getEnrolmentLimitBytes : MarketMemory::limitBytes);
+        }
+        return change;
     }
 
     private List<String> findPathFromRoot(String parentId) throws InterruptedException {

@@ -2,6 +2,7 @@ package org.gridmarket.shard;
 
 import java.util.Collection;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.gridmarket.shard.clock.ClockExchange;
 import org.gridmarket.shard.clock.MarketClock;
 import org.gridmarket.shard.clock.TimeSource;
@@ -16,6 +17,7 @@ record NodeContext(
         ClockExchange clockExchange,
         TimeSource time,
         CpuMeter cpu,
+        Supplier<MarketMemory> memory,
         RoundClock roundClock,
         StandbyPolicy standbyPolicy,
         ScheduledExecutorService scheduler,

@@ -90,6 +90,7 @@ public final class ShardHost implements AutoCloseable {
                 clockExchange,
                 time,
                 new CpuMeter(system::getProcessCpuTime, coreCount, System.nanoTime()),
+                this::getMarketMemory,
                 new RoundClock(),
                 new StandbyPolicy(StandbyPolicy.readMaxCpuPercent(), coreCount, System.nanoTime()),
                 scheduler,

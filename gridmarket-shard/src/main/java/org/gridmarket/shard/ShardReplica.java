@@ -1,5 +1,6 @@
 package org.gridmarket.shard;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -125,9 +126,9 @@ public final class ShardReplica {
         return diskState;
     }
 
-    /** Returns the state of the fullest heap among the shard's nodes. */
+    /** Returns the state of the fullest heap among the shard's nodes. This node's is current, and its peers' are sampled. */
     public MemoryState getMemoryState() {
-        return memoryState;
+        return Comparators.max(memoryState, node.memory().get().getState());
     }
 
     void setMemoryState(MemoryState newState) {

@@ -36,6 +36,7 @@ public final class ShardState {
     private volatile int recoveryCount;
     private volatile long memoryBytes;
     private long nextEstimateNanos;
+    private long admittedBytes;
 
     ShardState(EntryApplier applier, History history) {
         this.applier = applier;
@@ -49,9 +50,23 @@ public final class ShardState {
         estimateMemory(applier);
     }
 
-    /** Returns the markets' estimated memory, as of the last second. It takes no lock. */
+    /** Returns the markets' estimated memory, as of the last entry. It takes no lock. */
     long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Between two estimates, adds the memory that each entry has admitted. */
+    private void updateMemory(EntryApplier current, LogEntry entry) {
+        long newAdmittedBytes = current.getView().queries().getAdmittedBytes();
+        long projectedBytes = memoryBytes + newAdmittedBytes - admittedBytes;
+        admittedBytes = newAdmittedBytes;
+        boolean importsMarkets = entry.getOperationBatchesList().stream()
+                .anyMatch(batch -> ShardHandoff.needsTick(batch.getHandoffStep()));
+        if (importsMarkets || System.nanoTime() - nextEstimateNanos > 0) {
+            estimateMemory(current);
+        } else {
+            memoryBytes = projectedBytes;
+        }
     }
 
     private void estimateMemory(EntryApplier current) {
@@ -141,9 +156,7 @@ public final class ShardState {
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
             }
-            if (System.nanoTime() - nextEstimateNanos > 0) {
-                estimateMemory(current);
-            }
+            updateMemory(current, entry);
             applier = current;
             return outcome;
         } finally {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +16,7 @@ import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.LeaderRequester;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffRequest;
 import org.gridmarket.protocol.v1.log.HandoffStep;
@@ -22,6 +25,7 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 
@@ -54,6 +58,13 @@ final class HandoffPeers implements MoveDriver.Cluster, AutoCloseable {
             throws IOException, TimeoutException, InterruptedException {
         return HandoffProgress.parseFrom(callLeader(
                 HandoffRequest.newBuilder().setShardId(shardId).setStep(step).build()));
+    }
+
+    @Override
+    public void checkMemory(MarketMove move, long marketBytes) {
+        List<String> nodeIds = new ArrayList<>(cache.getView().getReplicaNodeIds(move.getDestinationShardId()));
+        nodeIds.removeAll(cache.getView().getReplicaNodeIds(move.getSourceShardId()));
+        control.checkMemory(nodeIds, marketBytes, MarketMemory::getEnrolmentLimitBytes);
     }
 
     @Override

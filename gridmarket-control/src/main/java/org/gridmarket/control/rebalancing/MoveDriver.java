@@ -3,6 +3,7 @@ package org.gridmarket.control.rebalancing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.TimeoutException;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
@@ -31,6 +32,9 @@ final class MoveDriver {
         /** Returns the shard's progress at or after {@code step}. After an exception the step may still commit. */
         HandoffProgress commitStep(int shardId, HandoffStep step)
                 throws IOException, TimeoutException, InterruptedException;
+
+        /** Throws {@link InvalidInputException} if a node that only the destination has lacks memory for {@code marketBytes}. */
+        void checkMemory(MarketMove move, long marketBytes);
 
         /** Throws unless the control shard can commit. */
         void checkControlShard() throws InterruptedException;
@@ -71,11 +75,13 @@ final class MoveDriver {
             HandoffStep.Builder step = HandoffStep.newBuilder();
             try {
                 copyHistory();
+                cluster.checkMemory(
+                        move, source.query(view -> view.queries().estimateMemoryBytes(move.getMarketIdsList())));
                 cluster.checkControlShard();
                 // That check can wait for an election, during which the destination may have failed.
                 destination = copyHistory();
                 step.setFreeze(move);
-            } catch (TimeoutException | UnreadableArchiveException exception) {
+            } catch (TimeoutException | UnreadableArchiveException | InvalidInputException exception) {
                 step.setAbort(String.valueOf(exception.getMessage()));
             }
             progress = commitOnSource(step);

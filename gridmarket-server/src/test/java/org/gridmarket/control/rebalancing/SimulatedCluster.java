@@ -243,6 +243,9 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     }
 
     @Override
+    public void checkMemory(MarketMove move, long marketBytes) {}
+
+    @Override
     public void checkControlShard() {
         runCall(() -> {});
     }
