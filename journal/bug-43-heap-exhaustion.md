@@ -9,7 +9,8 @@
   free rows is trimmed, or the refusal would outlive the orders.
 - **Memory that is needed later.** A queued order reserves the fills that it needs at full power. Reserving its whole window was rejected as far too much
   for ordinary orders, and pausing fills would break accepted ones. An unfilled order can reserve 17 KB and costs little time, so the leader adds each entry's
-  reservations at once. Forecasts are measured, since one value 800 days ahead takes 1.2 MB. A move and a new feeder first ask the nodes that would hold them.
+  reservations at once. Forecasts are measured, since one value 800 days ahead takes 1.2 MB. A move and a new feeder first ask the nodes that would hold them;
+  a test of the clients found that a refused feeder stayed in the placement.
   An operation counts only what it adds; at first a full shard refused even a repeat.
 - **Model.** `MemoryModel` is fitted to heap growth measured on an earlier build: 81 KB for a feeder and its link with 30-minute slots over 36 hours,
   and 379 KB with 5-minute slots over 72 hours. No test compares it with the heap.

@@ -10,5 +10,6 @@
 - **Cost.** A lone node answers `/metrics`, the dashboard and everything else but `cluster status` with 503. A stored prefix such as `ev`
   no longer covers `ev1`; such a fleet needs ids with a separator, or one prefix for each first word.
 - **Open.** Two or more nodes that are cut off together confirm each other, and accept a token that was revoked meanwhile. Refusing would
-  stop a cut-off cell's trading, which the brief requires, since such a cell cannot tell a partition from a failed control shard. A lone
-  node accepts it for 30 s, and for `cluster status`.
+  stop a cut-off cell's trading, which the brief requires, since such a cell cannot tell a partition from a failed control shard. Its nodes receive
+  the same messages in both cases, so no rule can serve one and refuse the other. Refusing only operator tokens would block deratings in that cell.
+  A lone node accepts the token for 30 s, and for `cluster status`; any timeout above zero leaves such a window, unless a revocation waits for it to pass.

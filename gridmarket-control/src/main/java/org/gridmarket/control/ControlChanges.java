@@ -9,6 +9,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.protocol.control.BaseLoadFile;
+import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -30,6 +31,21 @@ final class ControlChanges {
     private static final List<Parameter> FIXED_PARAMETERS = List.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS);
 
     private ControlChanges() {}
+
+    /** Also records or compares the hash of the minimum powers. */
+    static ControlChange beginLoad(ControlView view, BeginLoadRequest request) {
+        ControlChange.Builder change = beginLoad(view, request.getMarketsList(), request.getScenarioHash()).toBuilder();
+        Load load = view.getState().getLoad();
+        if (request.hasMinPowerHash() && change.hasLoad()) {
+            change.getLoadBuilder().setMinPowerHash(request.getMinPowerHash());
+        } else if (request.hasMinPowerHash()
+                && load.hasMinPowerHash()
+                && load.getMinPowerHash() != request.getMinPowerHash()) {
+            throw new InvalidInputException(
+                    "the cluster already holds a scenario whose devices have another min_power_kw");
+        }
+        return change.build();
+    }
 
     static ControlChange beginLoad(ControlView view, List<MarketDefinition> markets, long scenarioHash) {
         if (view.getState().getLoad().getPhase() != Load.Phase.EMPTY) {

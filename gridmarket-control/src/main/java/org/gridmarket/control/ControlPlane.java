@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
@@ -147,15 +146,15 @@ public final class ControlPlane implements AutoCloseable {
                         view, responses.stream().map(CompletableFuture::join).toList()));
     }
 
-    /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} within its {@code limit}. It blocks. */
-    public void checkMemory(List<String> nodeIds, long addedBytes, ToLongFunction<MarketMemory> limit) {
+    /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} and leave room for orders. It blocks. */
+    public void checkMemory(List<String> nodeIds, long addedBytes) {
         for (String id : nodeIds) {
             NodeStatus status = peers.fetchStatus(id);
             MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
-            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > limit.applyAsLong(memory)) {
-                throw new InvalidInputException(
-                        id + " has no memory for " + (addedBytes >> 10) + " KiB more: its markets take "
-                                + (memory.usedBytes() >> 20) + " of " + (limit.applyAsLong(memory) >> 20) + " MiB");
+            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > memory.getEnrolmentLimitBytes()) {
+                throw new InvalidInputException(id + " has no memory for " + (addedBytes >> 10)
+                        + " KiB more: its markets take " + (memory.usedBytes() >> 20) + " of "
+                        + (memory.getEnrolmentLimitBytes() >> 20) + " MiB");
             }
         }
     }

@@ -113,8 +113,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         runOperatorCall(observer, markets -> {
             List<NodeStatus> nodes = status.get().join().getNodesList();
             ControlView placed = proposer.updateState(view -> {
-                ControlChange change =
-                        ControlChanges.beginLoad(view, request.getMarketsList(), request.getScenarioHash());
+                ControlChange change = ControlChanges.beginLoad(view, request);
                 LoadCapacity.checkMemory(view, change.getMarketsList(), nodes);
                 return change;
             });

@@ -24,7 +24,6 @@ import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeTicket;
-import org.gridmarket.shard.MarketMemory;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -106,8 +105,7 @@ final class MarketAdministration {
         for (MarketAssignment market : change.getMarketsList()) {
             control.checkMemory(
                     view.getReplicaNodeIds(market.getShardId()),
-                    MemoryModel.estimateMarketBytes(view.getParameters(), 0) + forecastBytes,
-                    forecastBytes > 0 ? MarketMemory::getEnrolmentLimitBytes : MarketMemory::limitBytes);
+                    MemoryModel.estimateMarketBytes(view.getParameters(), 0) + forecastBytes);
         }
         return change;
     }

@@ -25,7 +25,6 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
-import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 
@@ -64,7 +63,7 @@ final class HandoffPeers implements MoveDriver.Cluster, AutoCloseable {
     public void checkMemory(MarketMove move, long marketBytes) {
         List<String> nodeIds = new ArrayList<>(cache.getView().getReplicaNodeIds(move.getDestinationShardId()));
         nodeIds.removeAll(cache.getView().getReplicaNodeIds(move.getSourceShardId()));
-        control.checkMemory(nodeIds, marketBytes, MarketMemory::getEnrolmentLimitBytes);
+        control.checkMemory(nodeIds, marketBytes);
     }
 
     @Override

@@ -49,6 +49,8 @@ public final class ScenarioLoader {
     /** A sum, so that it does not depend on the order of rows. */
     private long scenarioHash;
 
+    private long minPowerHash;
+
     /** Reads all devices, so that bad input fails before any cluster changes. */
     public ScenarioLoader(Scenario scenario) {
         this.scenario = scenario;
@@ -212,7 +214,8 @@ public final class ScenarioLoader {
     }
 
     private BeginLoadRequest createBeginRequest() {
-        BeginLoadRequest.Builder request = BeginLoadRequest.newBuilder().setScenarioHash(scenarioHash);
+        BeginLoadRequest.Builder request =
+                BeginLoadRequest.newBuilder().setScenarioHash(scenarioHash).setMinPowerHash(minPowerHash);
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             request.addMarkets(MarketDefinitions.fromNode(node, deviceCountsByFeederId.getOrDefault(node.id(), 0)));
         }
@@ -230,6 +233,7 @@ public final class ScenarioLoader {
 
     private void addDevice(Device device) {
         deviceCountsByFeederId.merge(device.feederId(), 1, Integer::sum);
+        minPowerHash += Hashing.combine(Hashing.hashText(device.id()), device.minPowerWatts());
         addRowHash(
                 device.maxImportWatts(),
                 device.maxExportWatts(),

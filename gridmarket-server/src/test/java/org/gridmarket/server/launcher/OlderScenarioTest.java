@@ -90,6 +90,19 @@ class OlderScenarioTest {
                         .containsExactly(9000, 6000, 9000));
     }
 
+    @Test
+    void changedMinimumPowerIsRefused() throws IOException {
+        Path files = directory.resolve("scenario");
+        Files.writeString(
+                files.resolve("devices.csv"),
+                "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power_kw\nev,h,f,ev,7,0,3\n");
+
+        assertThatThrownBy(() ->
+                        new ScenarioLoader(Scenario.open(files)).loadInto(client, new ClusterMonitor(client, () -> {})))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("min_power_kw");
+    }
+
     /** Waits for the last change, because a pending forecast shows the higher of the old and the new load. */
     private List<MarketDetail.Slot> listSlots(String marketId) {
         await().atMost(Duration.ofSeconds(30))
