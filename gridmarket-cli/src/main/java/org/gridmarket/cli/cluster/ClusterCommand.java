@@ -244,10 +244,15 @@ public final class ClusterCommand {
             ScenarioLoader loader = new ScenarioLoader(Scenario.open(scenarioDirectory));
             try (GridClient client = GridClient.create(clusterFile)) {
                 if (!loader.loadInto(client, new ClusterMonitor(client, () -> {}))) {
-                    loader.publishForecasts(client);
+                    if (!loader.publishForecasts(client)) {
+                        output.println(
+                                "The half hours of base_load.csv that the warnings name were not published, because they have been changed since."
+                                        + " Set them with 'gridmarket base-load', or remove them from the file.");
+                        return false;
+                    }
                     output.println(
-                            "The cluster already has this network and its devices. Published base_load.csv and supply.csv over its values;"
-                                    + " limits, margins and parameters are unchanged.");
+                            "The cluster already has this network and its devices. Published base_load.csv and supply.csv over its values,"
+                                    + " except any that a warning names; limits, margins and parameters are unchanged.");
                 }
             }
             printReadiness(output, clusterFile);

@@ -50,13 +50,20 @@ public final class ChangeLedger {
         state.getRecordsList().forEach(state.getIncludesChangeTimes() ? this::appendRecord : this::addLegacyRecord);
     }
 
-    /** In a record of 0.1.0, a limit has no direction. */
+    /**
+     * In a record of 0.1.0 a limit has no direction, and a load has no mark. The HTTP API sends one operation at a time, so base load
+     * beside other subjects counts as a load's, which the next file may overwrite.
+     */
     private void addLegacyRecord(ChangeRecord record) {
-        ChangeRecord.Builder converted = record.toBuilder();
-        record.getSubjectsList().stream()
-                .filter(subject -> subject.getKind() == ChangeSubject.Kind.LIMIT)
-                .forEach(
-                        subject -> converted.addSubjects(subject.toBuilder().setKind(ChangeSubject.Kind.EXPORT_LIMIT)));
+        ChangeRecord.Builder converted = record.toBuilder().clearSubjects();
+        for (ChangeSubject subject : record.getSubjectsList()) {
+            if (subject.getKind() == ChangeSubject.Kind.LIMIT) {
+                converted.addSubjects(subject.toBuilder().setKind(ChangeSubject.Kind.EXPORT_LIMIT));
+            }
+            if (subject.getKind() != ChangeSubject.Kind.BASE_LOAD || record.getSubjectsCount() == 1) {
+                converted.addSubjects(subject);
+            }
+        }
         addRecord(converted.build());
     }
 

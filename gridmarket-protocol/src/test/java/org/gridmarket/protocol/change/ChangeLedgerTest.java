@@ -127,6 +127,24 @@ class ChangeLedgerTest {
     }
 
     @Test
+    void baseLoadThatAnEarlierReleaseLoadedSupersedesNoRow() {
+        ChangeSubject loaded = ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "f");
+        ChangeSubject corrected = ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "g");
+        execute(createTicket(1, 1000), List.of(loaded, corrected));
+        execute(createTicket(2, 2000), List.of(corrected));
+
+        ChangeLedger upgraded = new ChangeLedger(
+                ledger.captureState().toBuilder()
+                        .clearIncludesChangeTimes()
+                        .clearChangeTimes()
+                        .build(),
+                200);
+
+        assertThat(upgraded.listChangedParts(createRowTicket(3, 0), List.of(loaded, corrected)))
+                .containsExactly(corrected);
+    }
+
+    @Test
     void returningMarketDoesNotMultiplyItsRecords() {
         execute(createTicket(1, 1000), createLimit("f", 0, 9));
 

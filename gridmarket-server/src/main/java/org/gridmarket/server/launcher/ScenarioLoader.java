@@ -112,22 +112,23 @@ public final class ScenarioLoader {
         return true;
     }
 
-    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. */
-    public void publishForecasts(GridClient client) {
+    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. Returns whether it published all base load. */
+    public boolean publishForecasts(GridClient client) {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         // Supply opens slots, so their base load must be in place first.
-        publishBaseLoad(client, nowMillis);
+        boolean isComplete = publishBaseLoad(client, nowMillis);
         publishSupply(client, nowMillis);
+        return isComplete;
     }
 
     /** The rows have no time of their own. They take that of the first supply publication when their content is first loaded. */
-    private void publishBaseLoad(GridClient client, long nowMillis) {
+    private boolean publishBaseLoad(GridClient client, long nowMillis) {
         Iterable<Operation.SetBaseLoad> forecasts = FluentIterable.from(
                         scenario.getNetwork().getNodes())
                 .transform(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
                 .filter(forecast -> !forecast.loads().isEmpty());
         if (Iterables.isEmpty(forecasts)) {
-            return;
+            return true;
         }
         BaseLoadFile file = BaseLoadFile.newBuilder()
                 .setContentHash(Streams.stream(forecasts)
@@ -140,7 +141,7 @@ public final class ScenarioLoader {
                 .build();
         long timeMillis = Futures.await(client.callAnyNode(ControlGrpc.getRegisterBaseLoadFileMethod(), file))
                 .getTimeMillis();
-        applyRows(client, forecasts, forecast -> timeMillis);
+        return applyRows(client, forecasts, forecast -> timeMillis);
     }
 
     private static long hashForecast(Operation.SetBaseLoad forecast) {
@@ -157,19 +158,23 @@ public final class ScenarioLoader {
         applyRows(client, publications, createTimetable(nowMillis)::findTimeMillis);
     }
 
-    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. */
-    private static void applyRows(
+    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. Returns whether there was none. */
+    private static boolean applyRows(
             GridClient client,
             Iterable<? extends Operation.OnMarket> operations,
             ToLongFunction<Operation.OnMarket> timeFunction) {
+        boolean isComplete = true;
         for (List<? extends Operation.OnMarket> batch : Iterables.partition(operations, MAX_CONCURRENT_CALLS)) {
             List<CompletableFuture<List<Operation.OnMarket>>> calls = batch.stream()
                     .map(operation -> client.getOperations().applyFromTimetable(operation, timeFunction))
                     .toList();
-            calls.forEach(call -> Futures.await(call).stream()
-                    .map(Timetable::describeOmission)
-                    .forEach(LOGGER::warn));
+            for (CompletableFuture<List<Operation.OnMarket>> call : calls) {
+                List<Operation.OnMarket> omitted = Futures.await(call);
+                omitted.stream().map(Timetable::describeOmission).forEach(LOGGER::warn);
+                isComplete &= omitted.isEmpty();
+            }
         }
+        return isComplete;
     }
 
     /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */

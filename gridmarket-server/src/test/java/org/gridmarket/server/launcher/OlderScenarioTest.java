@@ -64,13 +64,13 @@ class OlderScenarioTest {
         reloadScenario(1, FIRST_SUPPLY.formatted(50));
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(1000L, 80_000L, 1000L);
 
-        reloadScenario(2, FIRST_SUPPLY.formatted(50));
+        assertThat(reloadScenario(2, FIRST_SUPPLY.formatted(50))).isFalse();
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(2000L, 80_000L, 2000L);
     }
 
     @Test
     void replacedBaseLoadFileIsRefused() throws IOException {
-        reloadScenario(80, FIRST_SUPPLY.formatted(50));
+        assertThat(reloadScenario(80, FIRST_SUPPLY.formatted(50))).isTrue();
 
         assertThatThrownBy(() -> reloadScenario(1, FIRST_SUPPLY.formatted(50)))
                 .isInstanceOf(InvalidInputException.class)
@@ -115,8 +115,8 @@ class OlderScenarioTest {
         return client.getQueries().getMarket(marketId).join().slots().subList(0, 3);
     }
 
-    private void reloadScenario(int loadKw, String supplyRows) throws IOException {
-        new ScenarioLoader(writeScenario(loadKw, supplyRows)).publishForecasts(client);
+    private boolean reloadScenario(int loadKw, String supplyRows) throws IOException {
+        return new ScenarioLoader(writeScenario(loadKw, supplyRows)).publishForecasts(client);
     }
 
     private Scenario writeScenario(int loadKw, String supplyRows) throws IOException {
