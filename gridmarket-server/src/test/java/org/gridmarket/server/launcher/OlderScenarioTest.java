@@ -64,13 +64,13 @@ class OlderScenarioTest {
         reloadScenario(1, FIRST_SUPPLY.formatted(50));
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(1000L, 80_000L, 1000L);
 
-        reloadScenario(2, FIRST_SUPPLY.formatted(50));
+        assertThat(reloadScenario(2, FIRST_SUPPLY.formatted(50))).isFalse();
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(2000L, 80_000L, 2000L);
     }
 
     @Test
     void replacedBaseLoadFileIsRefused() throws IOException {
-        reloadScenario(80, FIRST_SUPPLY.formatted(50));
+        assertThat(reloadScenario(80, FIRST_SUPPLY.formatted(50))).isTrue();
 
         assertThatThrownBy(() -> reloadScenario(1, FIRST_SUPPLY.formatted(50)))
                 .isInstanceOf(InvalidInputException.class)
@@ -90,6 +90,19 @@ class OlderScenarioTest {
                         .containsExactly(9000, 6000, 9000));
     }
 
+    @Test
+    void changedMinimumPowerIsRefused() throws IOException {
+        Path files = directory.resolve("scenario");
+        Files.writeString(
+                files.resolve("devices.csv"),
+                "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power_kw\nev,h,f,ev,7,0,3\n");
+
+        assertThatThrownBy(() ->
+                        new ScenarioLoader(Scenario.open(files)).loadInto(client, new ClusterMonitor(client, () -> {})))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("min_power_kw");
+    }
+
     /** Waits for the last change, because a pending forecast shows the higher of the old and the new load. */
     private List<MarketDetail.Slot> listSlots(String marketId) {
         await().atMost(Duration.ofSeconds(30))
@@ -102,8 +115,8 @@ class OlderScenarioTest {
         return client.getQueries().getMarket(marketId).join().slots().subList(0, 3);
     }
 
-    private void reloadScenario(int loadKw, String supplyRows) throws IOException {
-        new ScenarioLoader(writeScenario(loadKw, supplyRows)).publishForecasts(client);
+    private boolean reloadScenario(int loadKw, String supplyRows) throws IOException {
+        return new ScenarioLoader(writeScenario(loadKw, supplyRows)).publishForecasts(client);
     }
 
     private Scenario writeScenario(int loadKw, String supplyRows) throws IOException {
