@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeResponse;
-import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 
 /** The markets of all shards, as their leaders listed them while the placement was that of {@code view}. */

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffState;
-import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
