@@ -29,7 +29,11 @@ A reinstated market has lost entries while its neighbours have not, so it synchr
 a second time. A move that was running at the loss ends as failed, and the same rules then find its markets.
 
 The first version answered `unknown_device` for the seconds before a reinstatement. A leader now compares its markets with each routing table, and answers
-`moving` while one is absent. The first version's audit also summed fills whose cancels were in no log, and reported an overload that the live schedules did not have.
+`moving` while one is absent.
+
+A tester then lost a fill together with the departure. The destination kept the fill, but each shard settles only its own postings, so settlement was -£2.90 instead of
+£0.10, the fleet's stream skipped an event, and nothing reported it. An exemption that the first version gave the audit had hidden the same gap, and is removed.
+The source now compares its event count with the destination's at the arrival. If they differ, the status, the audit and subscriptions report it.
 
 **Cost.** After a recovery of the control shard, or one that missed a move, a recovered shard decides nothing until every shard has a leader; before, it queued orders.
 A new cell does not open while a member of the control shard is down. A source holds a departed market's encoding for about a second longer, or until a dead
@@ -40,4 +44,5 @@ replica of the destination is replaced.
 - **`after=N` on a device's events.** The request of a client that saw the lost event N equals that of one that saw the reissued event N, so a node must refuse both or neither.
   Skipping sequences would separate them, but clients rely on gapless ones. The cursor `N@TIME` is exact.
 - **A survivor that runs from an old copy of its disk** can lack a cell or a market that it had once stored. A missing market is then reported, and needs a restore.
-- **Two lost moves in a row**, into and out of the recovered cell, are repaired, but `audit` reports an arrival without a departure.
+- **The settlement of trades that were lost together with a departure** (`LostMoveTest`, expected failure). The destination's imported rows would correct the open slots,
+  but not the closed ones or `replay`. Not built.

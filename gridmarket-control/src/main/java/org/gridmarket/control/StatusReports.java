@@ -109,6 +109,13 @@ public final class StatusReports {
                         + "; if that persists, restore a backup";
             }
         }
+        List<String> incompleteIds =
+                leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
+        if (!incompleteIds.isEmpty()) {
+            return "settlement and replay lack trades that markets " + incompleteIds
+                    + " made before a lost move; only the restore of an earlier backup corrects that";
+        }
+
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
         return count == 0 ? "" : count + " markets are reconciling their allowances";
     }

@@ -132,6 +132,27 @@ class RecoveryTest {
         assertThat(countRecoveringMarkets()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true, 0", "1, true, 0", "0, false, 10000"})
+    void reinstatedFeederGivesUpTheFillWhoseCancelWasLost(int leftShard, boolean recovers, long expectedWatts) {
+        createGrid(0, 0, leftShard, 0);
+        placeAndClear("a", buy(5000));
+        byte[] encoding = grid.getShard("left").getEngine().encodeMarket("left");
+        grid.cancel("a");
+        placeAndClear("c", buy(5000));
+
+        grid.applyInput(grid.getShard("left"), engine -> {
+            engine.removeMarket("left");
+            engine.prepareImport(List.of(encoding)).commit();
+            engine.beginImportRecovery(recovers ? List.of("left") : List.of());
+        });
+        grid.runPriceRounds();
+
+        assertThat(sumWatts(1, "a")).isEqualTo(expectedWatts);
+        assertThat(sumWatts(1, "c")).isEqualTo(LIMIT_WATTS);
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
     @Test
     void buyThatReliedOnALostSellIsCurtailed() {
         createGrid(0, 0, 1, 0);

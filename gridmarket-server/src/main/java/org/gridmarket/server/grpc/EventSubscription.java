@@ -18,6 +18,7 @@ import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.history.EntryRecords;
+import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
 import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.RecordKind;
@@ -118,6 +119,12 @@ final class EventSubscription {
             if (reader.getKind() == RecordKind.MOVE) {
                 MoveRecord record = MoveRecord.parser()
                         .parseFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
+                if (record.getMove().getHasLostEvents()
+                        && record.getMove().getMarketIdsList().stream().anyMatch(feederFilter)) {
+                    throw new ExpiredEventsException("a forced recovery lost events of markets "
+                            + record.getMove().getMarketIdsList()
+                            + " from this stream; read the devices' schedules again, and subscribe from the present");
+                }
                 position = reader.getNextPosition();
                 return events.finish()
                         .setMove(record.getMove())

@@ -62,20 +62,26 @@ final class MarketCensus {
 
     RecoveryPlan planRecovery(int shardId) {
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
-        for (ShardCopy entry : copiesByMarketId.values()) {
-            MarketCopy copy = entry.copy();
-            ShardCopy newest = findNewest(copy.getMarketId());
-            plan.setMaxLostMoveId(Math.max(plan.getMaxLostMoveId(), copy.getMoveId()));
-            if (entry.shardId() == shardId
-                    && !copy.getRetained()
-                    && newest.copy().getMoveId() > copy.getMoveId()) {
-                plan.addLostDeparturesBuilder()
-                        .setId(newest.copy().getMoveId())
-                        .addMarketIds(copy.getMarketId())
+        copiesByMarketId.asMap().forEach((marketId, copies) -> {
+            ShardCopy newest = findNewest(marketId);
+            long moveId = newest.copy().getMoveId();
+            plan.setMaxLostMoveId(Math.max(plan.getMaxLostMoveId(), moveId));
+            boolean isOutdated = copies.stream()
+                    .anyMatch(entry -> entry.shardId() == shardId
+                            && !entry.copy().getRetained()
+                            && entry.copy().getMoveId() < moveId);
+            boolean hasLeft = newest.shardId() != shardId
+                    && !newest.copy().getRetained()
+                    && newest.copy().getSourceShardId() == shardId;
+            if (isOutdated || hasLeft) {
+                plan.putArrivalEventCounts(marketId, newest.copy().getArrivalEventCount())
+                        .addLostDeparturesBuilder()
+                        .setId(moveId)
+                        .addMarketIds(marketId)
                         .setSourceShardId(shardId)
                         .setDestinationShardId(newest.shardId());
             }
-        }
+        });
 
         view.getState().getMarketsList().stream()
                 .map(MarketAssignment::getMove)

@@ -111,10 +111,12 @@ public final class RecoveryCensus implements AutoCloseable {
                 .query(shard -> shard.handoff().listCopies())
                 .stream()
                 .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
+        long lastKnownMoveId = leader.getState().query(shard -> shard.handoff().getLastKnownMoveId());
         boolean isCurrent = !view.hasRecovered()
                 && view.getState().getMarketsList().stream().allMatch(market -> {
                     long moveId = market.getMove().getId();
                     return !market.getMove().getRunning()
+                            && (market.getMove().getSourceShardId() != shardId || moveId <= lastKnownMoveId)
                             && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
                 });
         return isCurrent ? RecoveryPlan.getDefaultInstance() : takeCensus().planRecovery(shardId);

@@ -163,6 +163,18 @@ class MoveDriverTest {
     }
 
     @Test
+    void aMoveThatItsDestinationHasPassedEndsOnTheSource() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.commitStep(2, HandoffStep.newBuilder().setMoveId(1000).build());
+
+            cluster.moveMarkets(2);
+
+            assertThat(cluster.getAssignment().getMove().getError()).isEqualTo("shard 2 is already in move 1000");
+            cluster.checkOwner(1);
+        }
+    }
+
+    @Test
     void aMoveToAnUnreachableShardFailsAndCanBeRepeated() throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             cluster.setUnreachableShardId(2);

@@ -20,6 +20,8 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.settlement.Money;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.ReplicaReport;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first cell, which has the control shard and shards 1, 3 and 5, is recovered from a node that missed a move. */
 @Timeout(180)
@@ -88,6 +91,48 @@ class LostMoveTest {
         moveMarkets(List.of(FEEDER_ID), 3);
         cluster.close();
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void tradeThatWasLostWithADepartureIsReported(int firstShardId) throws Exception {
+        loseTradeAndDeparture(firstShardId);
+
+        assertThat(listOrderIds()).containsExactly("missed");
+        assertThatThrownBy(() -> client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {})
+                        .getCompletion()
+                        .get())
+                .hasMessageContaining("a forced recovery lost events of markets [north-1]");
+        cluster.close();
+        assertThat(Audit.checkCluster(directory).violations().listExamples())
+                .anyMatch(example -> example.contains("a forced recovery lost"));
+    }
+
+    @Test
+    @ExpectedFailure("each shard settles its own postings, and the source has lost this one")
+    void tradeThatWasLostWithADepartureIsSettled() throws Exception {
+        loseTradeAndDeparture(1);
+
+        assertThat(client.getQueries()
+                        .getSettlement(TestClusters.CLOCK.startMillis(), TestClusters.SCENARIO.getEndMillis())
+                        .join()
+                        .rows())
+                .anyMatch(row -> !row.money().equals(Money.ZERO));
+    }
+
+    private void loseTradeAndDeparture(int firstShardId) throws Exception {
+        moveMarkets(List.of(FEEDER_ID), firstShardId);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        placeOrder("missed");
+        moveMarkets(List.of(FEEDER_ID), 4);
+        recoverCell();
+
+        awaitRepair();
+        awaitCondition()
+                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
+                        .anyMatch(problem -> problem.startsWith(
+                                "shard 1: settlement and replay lack trades that markets [north-1]")));
     }
 
     @Test

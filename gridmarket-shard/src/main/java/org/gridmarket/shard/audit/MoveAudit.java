@@ -43,6 +43,13 @@ final class MoveAudit {
 
     void acceptStep(int shardId, Step step) {
         MarketMove move = step.move();
+        if (move.getHasLostEvents()) {
+            reportMove(
+                    move,
+                    "carries events of " + move.getMarketIdsList() + " that a forced recovery lost from shard "
+                            + shardId);
+        }
+
         if (shardId != move.getDestinationShardId()) {
             if (move.getIsRepair()) {
                 droppedMarketIds.addAll(move.getMarketIdsList());

@@ -6,15 +6,12 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
@@ -30,7 +27,6 @@ import org.gridmarket.shard.SkippedInputs;
 /** The replicas of one shard of a stopped cluster. */
 record StoredShard(int shardId, List<ShardDirectory> replicas) {
     private static final int MAX_SEARCH_DEPTH = 5;
-    private static final long MAX_HORIZON_MILLIS = TimeUnit.HOURS.toMillis(Parameter.HORIZON_HOURS.getMaximum());
 
     /** Follows a replay. */
     interface Visitor extends ShardObserver {
@@ -83,22 +79,16 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
                 replicas.stream().map(ShardDirectory::getSkippedInputsFile).toList());
     }
 
-    /** Returns the market time of the last restore or forced recovery in the retained log, or 0. If one has dropped
-     * a market, the logs may lack some of its fills, so the result is at least the end of the longest horizon from then.
-     */
+    /** Returns the market time of the last restore or forced recovery in the retained log, or 0. */
     long findLastRecoveryMillis() throws IOException {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
-            Map<Integer, Long> millisByRecoveryCount = new HashMap<>(Map.of(0, 0L));
+            Map<Integer, Long> firstMillisByRecoveryCount = new HashMap<>();
             if (log.getRecoveryCount() > 0) {
-                log.forEachEntry((index, term, data) -> {
-                    LogEntry entry = LogEntry.parseFrom(data);
-                    millisByRecoveryCount.putIfAbsent(
-                            ReplicaDirectories.countRecoveries(term),
-                            entry.getMarketMillis()
-                                    + (entry.getRecoveryPlan().getLostDeparturesCount() > 0 ? MAX_HORIZON_MILLIS : 0));
-                });
+                log.forEachEntry((index, term, data) -> firstMillisByRecoveryCount.putIfAbsent(
+                        ReplicaDirectories.countRecoveries(term),
+                        LogEntry.parseFrom(data).getMarketMillis()));
             }
-            return Collections.max(millisByRecoveryCount.values());
+            return firstMillisByRecoveryCount.getOrDefault(log.getRecoveryCount(), 0L);
         }
     }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.gridmarket.protocol.control.MarketCopy;
-import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +14,17 @@ import org.jspecify.annotations.Nullable;
  * of each departed market that some replica of the destination may still lack.
  */
 final class MarketCopies {
-    private final Map<String, Long> arrivalMoveIdsByMarketId;
+    private final Map<String, MarketCopy> arrivalsByMarketId = new TreeMap<>();
     private final Map<String, HandoffPackage> packagesByMarketId = new TreeMap<>();
 
     MarketCopies(HandoffState state) {
-        arrivalMoveIdsByMarketId = new TreeMap<>(state.getArrivalMoveIdsMap());
+        state.getArrivedCopiesList().forEach(this::recordArrival);
         state.getRetainedPackagesList().forEach(this::retainPackage);
     }
 
     HandoffState.Builder createState() {
         return HandoffState.newBuilder()
-                .putAllArrivalMoveIds(arrivalMoveIdsByMarketId)
+                .addAllArrivedCopies(arrivalsByMarketId.values())
                 .addAllRetainedPackages(packagesByMarketId.values());
     }
 
@@ -34,15 +33,9 @@ final class MarketCopies {
         packagesByMarketId.put(contents.getRecord().getMove().getMarketIds(0), contents);
     }
 
-    void recordDeparture(MarketMove move) {
-        move.getMarketIdsList().forEach(arrivalMoveIdsByMarketId::remove);
-    }
-
-    void recordArrival(MarketMove move) {
-        for (String marketId : move.getMarketIdsList()) {
-            arrivalMoveIdsByMarketId.put(marketId, move.getId());
-            packagesByMarketId.remove(marketId);
-        }
+    void recordArrival(MarketCopy copy) {
+        arrivalsByMarketId.put(copy.getMarketId(), copy);
+        packagesByMarketId.remove(copy.getMarketId());
     }
 
     /** Returns null if the market has returned or left again since {@code copy} was listed. */
@@ -55,6 +48,7 @@ final class MarketCopies {
     void discardPackage(MarketCopy copy) {
         if (findPackage(copy) != null) {
             packagesByMarketId.remove(copy.getMarketId());
+            arrivalsByMarketId.remove(copy.getMarketId());
         }
     }
 
@@ -66,15 +60,17 @@ final class MarketCopies {
 
     List<MarketCopy> listCopies(List<String> runningMarketIds) {
         List<MarketCopy> copies = new ArrayList<>();
-        runningMarketIds.forEach(marketId -> copies.add(MarketCopy.newBuilder()
-                .setMarketId(marketId)
-                .setMoveId(arrivalMoveIdsByMarketId.getOrDefault(marketId, 0L))
-                .build()));
-        packagesByMarketId.forEach((marketId, contents) -> copies.add(MarketCopy.newBuilder()
-                .setMarketId(marketId)
+        runningMarketIds.forEach(
+                marketId -> copies.add(describeArrival(marketId).build()));
+        packagesByMarketId.forEach((marketId, contents) -> copies.add(describeArrival(marketId)
                 .setMoveId(contents.getRecord().getMove().getId())
                 .setRetained(true)
                 .build()));
         return copies;
+    }
+
+    private MarketCopy.Builder describeArrival(String marketId) {
+        return arrivalsByMarketId.getOrDefault(marketId, MarketCopy.getDefaultInstance()).toBuilder()
+                .setMarketId(marketId);
     }
 }

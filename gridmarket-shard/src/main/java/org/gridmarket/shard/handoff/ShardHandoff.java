@@ -23,6 +23,7 @@ import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class ShardHandoff {
     private final ChangeLedger changes;
     private final HandoffOutput output;
     private final Set<String> departedMarketIds;
+    private final Set<String> incompleteMarketIds;
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
     private final Arrivals arrivals;
     private final MarketCopies copies;
@@ -64,6 +66,7 @@ public final class ShardHandoff {
         this.markets = markets;
         this.output = output;
         departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
+        incompleteMarketIds = new TreeSet<>(state.getIncompleteMarketIdsList());
         adjustments.addRows(state.getSettlementAdjustmentsList());
         chains = new CopiedChains(state.getCopiedChainsList());
         arrivals = new Arrivals(state);
@@ -90,6 +93,7 @@ public final class ShardHandoff {
                 .setPackageBytes(packageBytes)
                 .addAllCopiedChains(chains.listChains())
                 .addAllDepartedMarketIds(departedMarketIds)
+                .addAllIncompleteMarketIds(incompleteMarketIds)
                 .setMinRoutingVersion(minRoutingVersion)
                 .setExpiredBeforeMillis(expiredBeforeMillis)
                 .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
@@ -161,6 +165,16 @@ public final class ShardHandoff {
         return copies.listCopies(markets.getQueries().listMarketIds());
     }
 
+    /** Returns the departed markets that keep trades of which this shard has lost the events and the settlement. */
+    public List<String> listIncompleteMarketIds() {
+        return List.copyOf(incompleteMarketIds);
+    }
+
+    /** Returns an id up to which the shard has stored or repaired its departures. */
+    public long getLastKnownMoveId() {
+        return Math.max(progress.getMoveId(), maxLostMoveId);
+    }
+
     public long countRetainedBytes() {
         return copies.countRetainedBytes();
     }
@@ -172,6 +186,9 @@ public final class ShardHandoff {
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
     public void applyRecoveryPlan(RecoveryPlan plan) {
+        plan.getLostDeparturesList()
+                .forEach(move -> repairDeparture(move, plan.getArrivalEventCountsOrThrow(move.getMarketIds(0))));
+
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
             endMove(Phase.FAILED, LOST_MOVE_ERROR);
@@ -183,10 +200,33 @@ public final class ShardHandoff {
                     .build());
         }
 
-        for (MarketMove move : plan.getLostDeparturesList()) {
-            removeMarkets(markAsRepair(createMarketPackage(move, move.getMarketIds(0))));
-        }
         maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
+    }
+
+    private void repairDeparture(MarketMove move, long arrivalEventCount) {
+        String marketId = move.getMarketIds(0);
+        boolean isHeld = markets.getQueries().listMarketIds().contains(marketId);
+        if (!isHeld && move.getId() <= getLastKnownMoveId()) {
+            return;
+        }
+
+        MarketMove repair = move.toBuilder()
+                .setIsRepair(true)
+                .setHasLostEvents(arrivalEventCount != (isHeld ? countEvents(marketId) : 0))
+                .build();
+        if (repair.getHasLostEvents()) {
+            incompleteMarketIds.add(marketId);
+        }
+        if (isHeld) {
+            removeMarkets(createMarketPackage(repair, marketId));
+        } else {
+            // The market both arrived and left in the lost entries.
+            output.onMove(MoveRecord.newBuilder().setMove(repair).build());
+        }
+    }
+
+    private long countEvents(String marketId) {
+        return markets.getQueries().summarizeEventCounts(marketId).getSum();
     }
 
     public void applyStep(HandoffStep step) {
@@ -259,7 +299,6 @@ public final class ShardHandoff {
         MarketMove move = contents.getRecord().getMove();
         move.getMarketIdsList().forEach(markets::removeMarket);
         departedMarketIds.addAll(move.getMarketIdsList());
-        copies.recordDeparture(move);
         adjustments.addRows(contents.getOpenRowsList());
         output.onMove(contents.getRecord());
     }
@@ -389,7 +428,14 @@ public final class ShardHandoff {
                 .setHasExpiredEvents(progress.getHasExpiredEvents())
                 .build());
         marketImport.commit();
-        copies.recordArrival(contents.getRecord().getMove());
+        MarketMove move = contents.getRecord().getMove();
+        move.getMarketIdsList()
+                .forEach(marketId -> copies.recordArrival(MarketCopy.newBuilder()
+                        .setMarketId(marketId)
+                        .setMoveId(move.getId())
+                        .setSourceShardId(move.getSourceShardId())
+                        .setArrivalEventCount(countEvents(marketId))
+                        .build()));
         changes.importRecords(contents.getChangesList());
         changes.importChangeTimes(contents.getChangeTimesList());
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);

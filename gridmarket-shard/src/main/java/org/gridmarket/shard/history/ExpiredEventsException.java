@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class ExpiredEventsException extends IOException {
     private static final long serialVersionUID = 1;
 
-    ExpiredEventsException(String message) {
+    public ExpiredEventsException(String message) {
         super(message);
     }
 
