@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
@@ -64,6 +65,20 @@ public final class ReplicaDirectories {
     /** Returns how many restores and forced recoveries preceded {@code term}. Each may have lost committed entries. */
     public static int countRecoveries(long term) {
         return (int) (term >> Integer.SIZE);
+    }
+
+    /** Returns how many recoveries precede the last entry of a stopped replica, or empty if it has no readable entry. */
+    public static OptionalInt findRecoveryCount(Path directory) throws IOException {
+        if (!hasReplica(directory)) {
+            return OptionalInt.empty();
+        }
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            return storage.getLastPosition().index() == 0
+                    ? OptionalInt.empty()
+                    : OptionalInt.of(countRecoveries(storage.getLastPosition().term()));
+        } catch (CorruptDataException exception) {
+            return OptionalInt.empty();
+        }
     }
 
     /** Returns the index of the replica's last entry, or 0 if {@code directory} holds no replica. */

@@ -10,6 +10,8 @@ import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.shard.audit.Audit;
+import org.gridmarket.shard.audit.Replay;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +59,28 @@ class NodeReturnTest {
 
             assertOrderDecided(client, "alone");
         }
+    }
+
+    @Test
+    void replayAndAuditIgnoreTheHistoriesOfASurvivorsFormerPeers(@TempDir Path outputDirectory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            cluster.stopNode("node-1");
+            for (int index = 0; index < 10; index++) {
+                assertOrderDecided(client, "lost-" + index);
+            }
+            cluster.stopNode("node-3");
+            cluster.stopNode("node-2");
+            new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+            cluster.startNode("node-1");
+            try (GridClient newClient = GridClient.create(cluster.getClusterFile())) {
+                assertOrderDecided(newClient, "alone");
+            }
+        }
+
+        assertThat(Replay.writeResults(directory, outputDirectory).commandCount())
+                .isPositive();
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
     private static void assertOrderDecided(GridClient client, String orderId) {

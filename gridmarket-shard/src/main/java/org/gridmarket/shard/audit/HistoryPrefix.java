@@ -75,9 +75,9 @@ final class HistoryPrefix implements AutoCloseable {
     }
 
     /** Returns the histories that reach {@code endPosition}, first the one that retains the oldest events. */
-    static List<History> listHistories(StoredShard shard, long endPosition) {
+    static List<History> listHistories(StoredShard shard, long endPosition) throws IOException {
         List<History> histories = new ArrayList<>();
-        for (ShardDirectory replica : shard.replicas()) {
+        for (ShardDirectory replica : shard.listCurrentReplicas()) {
             try {
                 histories.add(new History(replica.getHistoryDirectory()));
             } catch (IOException exception) {

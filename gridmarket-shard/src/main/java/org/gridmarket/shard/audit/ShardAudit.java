@@ -53,7 +53,8 @@ final class ShardAudit implements StoredShard.Visitor {
     private long quoteVersion;
     private long expectedDecisionCount;
 
-    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply) {
+    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply)
+            throws IOException {
         this.supply = supply;
         this.shard = shard;
         this.violations = violations;
@@ -61,7 +62,7 @@ final class ShardAudit implements StoredShard.Visitor {
         this.events = new EventAudit(violations);
         this.money = new MoneyAudit(violations);
         this.stamps = new StampAudit(violations);
-        this.histories = shard.replicas().stream()
+        this.histories = shard.listCurrentReplicas().stream()
                 .map(replica -> new HistoryComparison(replica, violations))
                 .toList();
     }

@@ -74,6 +74,19 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
         return replicas.stream().map(ShardDirectory::getLogDirectory).toList();
     }
 
+    /** Omits the replicas that a forced recovery has left behind, whose histories can hold events that it lost. */
+    List<ShardDirectory> listCurrentReplicas() throws IOException {
+        Map<ShardDirectory, Integer> recoveryCounts = new HashMap<>();
+        for (ShardDirectory replica : replicas) {
+            ReplicaDirectories.findRecoveryCount(replica.getLogDirectory())
+                    .ifPresent(count -> recoveryCounts.put(replica, count));
+        }
+        int maxCount = recoveryCounts.values().stream().reduce(0, Math::max);
+        return replicas.stream()
+                .filter(replica -> recoveryCounts.getOrDefault(replica, maxCount) == maxCount)
+                .toList();
+    }
+
     SkippedInputs loadSkippedInputs() throws IOException {
         return SkippedInputs.load(
                 replicas.stream().map(ShardDirectory::getSkippedInputsFile).toList());
