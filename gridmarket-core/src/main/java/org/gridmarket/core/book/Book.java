@@ -33,6 +33,7 @@ final class Book {
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
     final AllocationPolicy policy;
     final Positions positions;
+    final RecentCurtailments recentCurtailments = new RecentCurtailments();
     final Ledger ledger;
     final FeederSlices slices;
     final DepthWait depthWait = new DepthWait(this);

@@ -266,6 +266,7 @@ final class Crosser {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
                 || book.isOverloaded(row)
+                || book.recentCurtailments.hasSlot(slot)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
                 || book.reliefReservations.conflictsWithLock(order, slot)

@@ -50,14 +50,15 @@ final class Curtailer {
         schedule = book.workspace.schedule;
     }
 
-    /** Returns whether a curtailment is due or waits for headroom. */
+    /** Returns whether a curtailment is due, waits for headroom or still blocks crossing and relief. */
     boolean isActive() {
-        return due || blocked;
+        return due || blocked || !book.recentCurtailments.isEmpty();
     }
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
+        book.recentCurtailments.removeExpired(horizon.getClock().getRealMillis());
+        if (!(due || blocked) || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
         due = false;
@@ -275,9 +276,13 @@ final class Curtailer {
             int row = getRow(order, fill);
             int heldWatts = schedule.getWatts(fill);
             long cutWatts = curtailFill.applyAsLong(fill);
-            curtailed |= cutWatts > 0;
-            if (cutWatts > 0 && orders.isBelowMinimum(order, heldWatts - cutWatts)) {
-                remainderRows.set(row);
+            if (cutWatts > 0) {
+                curtailed = true;
+                book.recentCurtailments.addSlot(
+                        Horizon.toSlot(row), horizon.getClock().getRealMillis());
+                if (orders.isBelowMinimum(order, heldWatts - cutWatts)) {
+                    remainderRows.set(row);
+                }
             }
         }
         trader.commitAndEmitChanges(order, EventType.CURTAILED);
@@ -290,6 +295,7 @@ final class Curtailer {
 
     void closeSlot() {
         Bits.shiftDown(remainderRows, Horizon.ROWS_PER_SLOT);
+        book.recentCurtailments.closeSlot();
     }
 
     void transfer(Codec codec) {
@@ -297,6 +303,7 @@ final class Curtailer {
         blocked = codec.transfer(blocked);
         if (codec.getVersion() > 2) {
             codec.transferBits(remainderRows);
+            book.recentCurtailments.transfer(codec);
         }
     }
 }

@@ -214,7 +214,9 @@ final class ReliefTrader implements ReliefExecutor {
             if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {
                 return 0;
             }
-            if (request.step().isReserving() && book.slices.isSuspended(Horizon.toSlot(congestedRow))) {
+            int slot = Horizon.toSlot(congestedRow);
+            if (request.step().isReserving()
+                    && (book.slices.isSuspended(slot) || book.recentCurtailments.hasSlot(slot))) {
                 return 0;
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;

@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -167,6 +168,31 @@ class MinimumPowerAllowanceTest {
         grid.runPriceRounds();
 
         grid.setLimits("substation", 2500, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    /** The substation's order to curtail every buy arrives only after the feeder has finished the curtailment that caused it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50_000})
+    void curtailmentOfFixedPowersEndsWithDelayedSignals(int maxReliefRent) {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, maxReliefRent)
+                .assignShard("substation", 1)
+                .build();
+        placeFixedOrder(grid, "first-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "buyer", Side.BUY, 5000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "second-seller", Side.SELL, 5000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "third-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        setBaseLoad(grid, "substation", 22_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 5000, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    private static void assertEventsEnd(TestGrid grid) {
         grid.runTicks(240);
         int eventCount = grid.getEvents().size();
         grid.runPriceRounds();
