@@ -5,4 +5,4 @@
 - **Cause.** In a search for matching powers, the bids of a subtree can sum to more than its capacity. `ReliefRouter` applied that capacity
   to `BID`, and not to `LOCK_BID`.
 - **Fix.** It applies to both.
-- **Test.** `ReliefTest.matchingBidsMustFitTheirSubstationTogether`, which fails without the fix. That test fails two of its default seeds without the fix, and none of the 1,500 with it.
+- **Test.** `ReliefTest.matchingBidsMustFitTheirSubstationTogether`, which fails without the fix. `ReliefFundingPropertiesTest` fails two of its default seeds without the fix, and none of the 1,500 with it.

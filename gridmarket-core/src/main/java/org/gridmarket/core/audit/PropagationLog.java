@@ -19,7 +19,16 @@ final class PropagationLog {
     private final LongArrayList sampleMillis = new LongArrayList();
     private final BitSet unsynchronizedSamples = new BitSet();
     private final BitSet cutOffSamples = new BitSet();
+
+    /** The samples that follow a change of capacity, which can be effective before any of them shows it as pending. */
+    private final BitSet changedSamples = new BitSet();
+
     private long tickCount;
+
+    /** A round that locked before the change can sell after the next sample, so two are marked. */
+    void addCapacityChange() {
+        changedSamples.set(sampleMillis.size(), sampleMillis.size() + 2);
+    }
 
     /** Counts a tick, and returns whether it is due for a sample. */
     boolean countTick() {
@@ -65,10 +74,12 @@ final class PropagationLog {
         return getSampleMillis(index + SAMPLES_PER_PROPAGATION - 1);
     }
 
-    /** Returns whether a market was cut off or had a pending change from {@code fromMillis} until soon after {@code toMillis}. */
+    /** Returns whether a market was cut off or had a new or pending change from {@code fromMillis} until soon after {@code toMillis}. */
     boolean hasUnsynchronizedSample(long fromMillis, long toMillis) {
-        int next = unsynchronizedSamples.nextSetBit(findSampleAfter(fromMillis));
-        return next >= 0 && next < findSampleAfter(toMillis) + SAMPLES_PER_PROPAGATION;
+        int start = findSampleAfter(fromMillis);
+        int end = findSampleAfter(toMillis) + SAMPLES_PER_PROPAGATION;
+        return !unsynchronizedSamples.get(start, end).isEmpty()
+                || !changedSamples.get(start, end).isEmpty();
     }
 
     /** Returns the market time that the shard had at least 2 s of real time before {@code millis}, which exceeds any clock skew. */

@@ -87,6 +87,11 @@ public final class SupplyAudit {
 
     /** Receives an operation that a shard accepted at {@code marketMillis}. */
     public void apply(Operation operation, long marketMillis) {
+        if (operation instanceof Operation.SetLimit
+                || operation instanceof Operation.SetMargin
+                || operation instanceof Operation.SetBaseLoad) {
+            propagationLog.addCapacityChange();
+        }
         if (operation instanceof Operation.Configure configure) {
             slotMillis = configure.parameters().getSlotMillis();
         } else if (operation instanceof Operation.AddMarket market) {

@@ -2,10 +2,12 @@ package org.gridmarket.core.relief;
 
 import java.util.Comparator;
 import java.util.List;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefSelection;
 import org.gridmarket.core.allowance.ReliefStep;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -16,17 +18,35 @@ final class MatchSearch {
     /** The next round continues with the other rows. */
     private static final int MAX_ROWS_PER_ROUND = 16;
 
-    /** The excess and the highest bid of the row that is being searched, and of those that follow. */
+    private final Boundary boundary;
+
+    /** The most power and the highest bid of the row that is being searched, and of those that follow. */
     private List<ReliefLot> remainingLots = List.of();
 
     private List<ReliefLot> offers = List.of();
     private long lastRowId;
 
+    MatchSearch(Boundary boundary) {
+        this.boundary = boundary;
+    }
+
     void startRound(List<ReliefLot> lots) {
         remainingLots = lots.stream()
                 .sorted(Comparator.comparing(lot -> lot.rowId() <= lastRowId))
                 .limit(MAX_ROWS_PER_ROUND)
+                .map(this::addUnusableHeadroom)
                 .toList();
+    }
+
+    /** The excess deducts headroom from the demand of orders that cannot start on it. The market's own summary has that part. */
+    private ReliefLot addUnusableHeadroom(ReliefLot lot) {
+        int row = boundary.getHorizon().findTradingRow(lot.rowId());
+        return lot.withWatts(lot.watts() + boundary.getLink().getOutgoing(row, Summary.OVERSIZED));
+    }
+
+    /** Returns whether the search lists more power than one of {@code lots}, so that further offers may fit. */
+    boolean exceedsAny(List<ReliefLot> lots) {
+        return !ReliefLot.subtractLots(remainingLots, lots).isEmpty();
     }
 
     /** Returns the first step for the next row or, if there is none, the sale of nothing. {@code request} has found no match. */

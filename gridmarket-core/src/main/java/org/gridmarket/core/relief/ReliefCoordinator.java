@@ -78,7 +78,7 @@ public final class ReliefCoordinator {
         this.executor = executor;
         horizon = boundary.getHorizon();
         clock = horizon.getClock();
-        planner = new ReliefPlanner(horizon);
+        planner = new ReliefPlanner(boundary);
     }
 
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */

@@ -1,12 +1,12 @@
 package org.gridmarket.core.relief;
 
 import java.util.List;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.time.Horizon;
 
 /**
  * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
@@ -24,15 +24,16 @@ final class ReliefPlanner {
     private List<ReliefLot> pricedLots = List.of();
     private List<ReliefLot> bidLots = List.of();
 
-    private final MatchSearch search = new MatchSearch();
+    private final MatchSearch search;
     private final DemandShift shift;
 
     private int askCount;
     private int bandCount;
     private int lockCount;
 
-    ReliefPlanner(Horizon horizon) {
-        shift = new DemandShift(horizon);
+    ReliefPlanner(Boundary boundary) {
+        search = new MatchSearch(boundary);
+        shift = new DemandShift(boundary.getHorizon());
     }
 
     boolean hasMovedDemand() {
@@ -66,7 +67,7 @@ final class ReliefPlanner {
         List<ReliefLot> lots = request.sumResponses(reservedLots);
         return switch (request.step()) {
             case ASK -> {
-                if (lots.isEmpty() && askCount == 1) {
+                if (lots.isEmpty() && askCount == 1 && !search.exceedsAny(askedLots)) {
                     yield request.withLots(ReliefStep.SELL, lots);
                 }
                 offeredLots = lots;

@@ -47,6 +47,14 @@ class RentPaymentsTest {
     }
 
     @Test
+    void changeThatIsEffectiveAtOnceExplainsTheDeficit() {
+        audit.apply(new Operation.SetLimit("left", toSlotMillis(2), toSlotMillis(3), 0, 0), START_MILLIS);
+        sampleOneMinute();
+
+        assertThat(countViolations()).isZero();
+    }
+
+    @Test
     void partitionThatEndsBeforeTheSlotExplainsNoDeficit() {
         grid.getNetwork().isolateMarket("left");
         sampleOneMinute();

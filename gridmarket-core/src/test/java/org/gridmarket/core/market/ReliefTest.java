@@ -425,6 +425,23 @@ class ReliefTest {
         grid.finishAudit();
     }
 
+    /** The 100 W that "a" leaves make the excess smaller than the buyer's minimum power. */
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "gsp"})
+    void unusableHeadroomDoesNotBlockAFixedPower(String bindingId) {
+        TestGrid grid = describeTree(bindingId, 4).build();
+        grid.place("a", buy(4950));
+        grid.runPriceRounds();
+
+        placeFixedPower(grid, "buyer", Side.BUY, 7000, 9000);
+        placeFixedPower(grid, "seller", Side.SELL, 7000, 5000);
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumFilledWh(grid, "buyer"), sumFilledWh(grid, "seller")))
+                .containsOnly(3500L);
+        grid.finishAudit();
+    }
+
     /** Each bid fits the substation's remaining 5 kW, but the seller needs both. */
     @Test
     void matchingBidsMustFitTheirSubstationTogether() {
