@@ -7,3 +7,15 @@
 - **Second trigger:** An order whose minimum power exceeds its rating, and so can never fill, counted too. `UnreachableMinimumTest.orderThatCanNeverFillIsNoDemand` shows it.
 - **Test:** `ReliefTest.ordersAboveADevicesRatingStartNoRelief` at three levels, `orderAtItsFullPowerAddsNoExcess` and `queuedOrdersOfOneDeviceRequestItsRatingOnce`, which fail without the fix.
 - **Cost:** A curve scan reads the schedule of each queued order that has a fill or a sibling, and visits each changed slot of its window.
+
+## Third trigger: an order that no headroom can fill
+
+- **Found by:** An independent check of clients' records.
+- **Symptom:** A fixed 22 kW order on an 8 kW feeder made a lone 7 kW vehicle pay £600/MWh. So did a window of one second.
+- **Cause:** Both counted as demand, so the row was congested, and the vehicle bid for the power that holdback would have opened.
+- **Fix:** An order is *oversized* if its minimum power exceeds the unsold headroom on its path, which `Signal.MAX_ALLOWANCE` gives.
+  `Summary.OVERSIZED` sums that demand. Where no limit would bind without it, only oversized orders bid. Leaving them out of the curve
+  would be simpler, but a vehicle below a full limit could then buy no relief. Under 36 s of a slot is no demand.
+- **Test:** `OversizedOrderTest`. Nine of its cases fail without the fix.
+- **Cost:** One column in a summary and one in a signal. A parent with less unsold headroom than a child signals that child more often.
+- **Limit:** An order counts as demand while it fits, and until its feeder's next curve after another feeder has taken the headroom.

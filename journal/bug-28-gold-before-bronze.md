@@ -11,3 +11,9 @@
 - **Test:** `FirmFlowTest.bronzeBesideASellerIsCurtailedBeforeGold`, which fails without the fix, and
   `bronzeSellIsCurtailedFirstAsFarAsItsFeedersImportLimitAllows`.
 - **Cost:** One column in a summary. Such a cut may need a grant in the opposite direction first.
+
+## A feeder that is cut off (open)
+
+While the feeder with the offset bronze fill is cut off, nothing can curtail that fill. The parent must either curtail gold elsewhere or
+leave the limit exceeded, so no rule keeps both the rank and the limit. It keeps the limit. Restoring the rank after the feeder returns
+would curtail a firm fill although the flow fits, and is not done. `FirmFlowTest.goldIsNotCurtailedInPlaceOfBronzeOnACutOffFeeder` is an expected failure.

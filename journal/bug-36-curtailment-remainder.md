@@ -16,3 +16,13 @@ Two seeds of `FaultSimulationTest` showed the first case, and reading the code t
 | A part-slot fill on the same feeder held the headroom. It yielded to an excess, but not to a remainder | It yields to both | `remainderIsCurtailedWithThePartSlotFillThatReliesOnIt` |
 | The feeder's own capacity had no room, which no ancestor can grant | That part is curtailed together with the opposite fills | `remainderIsCurtailedWithTheLocalBuyThatReliesOnIt` |
 | No fill of an order with a pending release counted as a remainder | `Curtailer` records the rows in which it has left one | `curtailmentLeavesNoFillBelowTheMinimumOfAnOrderWithAPendingRelease` |
+
+An independent test of the engine then found three more, with fixed powers. Their tests also fail without the fixes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A mandatory target left no room, and equalled the position, so nothing cut the opposite fill. The derating stayed pending | The target counts like the capacity | `remainderIsCurtailedWithTheLocalSellThatAnAncestorCannotCarry` |
+| `Crosser` refilled a pair that a curtailment had taken, without end | Nothing crosses during a curtailment in the slot | `curtailmentOfFixedPowersEndsBelowAnOverload` |
+| An ancestor's answer to a raised floor arrived after crossing or relief had refilled the pair, and raised the floor again | Both pause in the slot for 3 s after a curtailment | `curtailmentOfFixedPowersEndsWithDelayedSignals` |
+
+The pause is a timeout, so signals that always take longer than 3 s could still keep that cycle going.

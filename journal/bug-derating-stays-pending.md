@@ -2,7 +2,7 @@
 
 - **Found by** `FaultSimulationTest`, with seeds 1 to 25,000 of each workload.
 - **Symptom.** After the faults had healed, a market kept an excess beyond the timeout of `CHANGES_BECOME_EFFECTIVE`.
-- **Tests.** Each test below fails without its fix.
+- **Tests.** Each test below fails without its fix. Seeds are those of commit `21b8625b`, because every change of the rules shifts them.
 - **Cost.** A parent clears a row in every tick while its children's floors exceed the curtailment limit. The third fix curtails every
   fill of one direction in the slot.
 
@@ -13,13 +13,14 @@
 | With limits of zero, the opposite capacity equals the relief that a negative capacity needs. No turn was possible, and the row was not drained (2 seeds) | A deadlock there signals `CURTAIL_ALL` | `NegativeCapacityTest.rowIsDrainedWhereTheOppositeLimitCarriesExactlyTheRelief` |
 | A deadlocked parent requested allowance up to zero, although its confirmed negative capacity let it pass none on. Its sibling needed that allowance (1 seed) | `SummaryWriter.capFloor` uses the capacity of a turn | `NegativeCapacityTest.headroomThatANegativeCapacityCannotUseGoesToASibling` |
 | Found by a random test of deratings in both directions. A feeder curtailed a buy and a sell together, and `Crosser` refilled them in the same tick, without end | Nothing crosses in a slot under a cut below zero | `FirmFlowTest.deratingInBothDirectionsDoesNotRefillCrossedBronze` |
+| In one seed of a later build, a parent lifted a cut each time just before the child got the grant for it | The order lasts as long as the opposite cut that waits for it | None. That seed passed with only this change, but no small scenario reproduced its timing |
 
 ## Errors of the checker
 
-- In the eleventh seed the markets were curtailing in the largest safe turns, of 22 W. An ancestor's two limits set that size, and
+- In `TIGHT` 11023 the markets were curtailing in the largest safe turns, of 22 W. An ancestor's two limits set that size, and
   `ProgressChecker` computed it only from the path of each direction.
-- One seed of `CURTAILMENTS_END` took safe turns of 13 W. The checker expected none, because it counts every pending forecast as confirmed.
+- `STANDARD` 8945 took safe turns of 13 W. The checker expected none, because it counts every pending forecast as confirmed.
 - `dependsOnRelief` waived progress in any slot with netted fills below a negative capacity, even without an excess. Now the waiver
-  needs an excess in the slot. Without any waiver, two seeds fail in which every turn would break a confirmed limit.
+  needs an excess in the slot. Without any waiver, `MINIMUM_POWER` 15530 and `TIGHT` 18252 failed after the first four fixes. In both, every turn would break a confirmed limit.
 - An order with any pending release was exempt from the minimum power, and cancelled orders were not checked. Now only an amendment
   exempts a fill, and only until a curtailment cuts it.

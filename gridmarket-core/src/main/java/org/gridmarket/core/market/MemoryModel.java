@@ -28,8 +28,8 @@ public final class MemoryModel {
     private static final long MARKET_BYTES = 7400;
     private static final long CHILD_BYTES = 5000;
     private static final int MAX_PACKED_SLOT_SECONDS = 300;
-    private static final SlotBytes SLOT_BYTES = new SlotBytes(620, 315);
-    private static final SlotBytes PACKED_SLOT_BYTES = new SlotBytes(365, 60);
+    private static final SlotBytes SLOT_BYTES = new SlotBytes(644, 331);
+    private static final SlotBytes PACKED_SLOT_BYTES = new SlotBytes(381, 68);
 
     /** The shard's index, the order index and the policy's account. */
     private static final long DEVICE_INDEX_BYTES = 95;

@@ -8,6 +8,7 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -190,6 +191,23 @@ class MinimumPowerAllowanceTest {
         grid.setLimits("left", 5000, 2500);
 
         assertEventsEnd(grid);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a release stops at the minimum power, and no turn between two feeders is large enough for the rest")
+    void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
+        grid.place("c", buy(2500));
+        grid.setLimits("substation", 2000, 0);
+        grid.runPriceRounds();
+
+        grid.cancel("c");
+        grid.cancel("seller");
+        grid.runTicks(120);
+
+        assertThat(List.of(grid.sumEnergyWh("seller"), grid.sumEnergyWh("c"))).containsExactly(0L, 0L);
     }
 
     private static void assertEventsEnd(TestGrid grid) {

@@ -1,0 +1,12 @@
+# Headroom stayed idle while an order waited
+
+- **Found by** `FaultSimulationTest`, in 24 of 100,000 seeds of commit `21b8625b`. Seventeen of them were faults of the supply slices.
+- **Tests.** `IdleHeadroomTest`. Each case fails without its fix.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| `STANDARD` 11497 | An order waited for supply depth in a slot that then filled. The retry considered only that slot | The next pass considers its whole window |
+| `OVERLOAD` 15218 | A 6 W order, which gives no whole Wh, took part of the rating that its sibling's fixed power needed | It requests nothing |
+| `MINIMUM_POWER` 4330 | A request of 3 W hid a sibling feeder's step of 1,380 W from the grandparent | The same, and a step is at least the power of one Wh |
+| `OVERLOAD` 775, 5349, 6035 | An order requested power for a fill that its energy or limit price kept below a raised minimum | It requests nothing. `ProgressChecker` had expected that impossible fill |
+| `STANDARD` 870 | None in the engine. Turns of 642 W took 3.5 s each between shards, one message a tick, and ended just after the checker's 60 s | None. The timeout is unchanged |
