@@ -7,6 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -167,6 +169,48 @@ class MinimumPowerAllowanceTest {
         grid.runPriceRounds();
 
         grid.setLimits("substation", 2500, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    /** The substation's order to curtail every buy arrives only after the feeder has finished the curtailment that caused it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50_000})
+    void curtailmentOfFixedPowersEndsWithDelayedSignals(int maxReliefRent) {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, maxReliefRent)
+                .assignShard("substation", 1)
+                .build();
+        placeFixedOrder(grid, "first-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "buyer", Side.BUY, 5000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "second-seller", Side.SELL, 5000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "third-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        setBaseLoad(grid, "substation", 22_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 5000, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a release stops at the minimum power, and no turn between two feeders is large enough for the rest")
+    void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
+        grid.place("c", buy(2500));
+        grid.setLimits("substation", 2000, 0);
+        grid.runPriceRounds();
+
+        grid.cancel("c");
+        grid.cancel("seller");
+        grid.runTicks(120);
+
+        assertThat(List.of(grid.sumEnergyWh("seller"), grid.sumEnergyWh("c"))).containsExactly(0L, 0L);
+    }
+
+    private static void assertEventsEnd(TestGrid grid) {
         grid.runTicks(240);
         int eventCount = grid.getEvents().size();
         grid.runPriceRounds();
