@@ -16,7 +16,25 @@
   and 379 KB with 5-minute slots over 72 hours. No test compares it with the heap.
 - **Tests.** `FullDiskTest.scarceMemoryRefusesEnrolmentAndLargeBooksBeforeAllOrders`, `ControlStateTest.aLoadThatExceedsANodesMemoryIsRefused` and `BookMemoryTest`.
   Each failed with its part of the fix taken out.
-- **Later tests.** `FullDiskTest.fullMemoryRefusesOnlyTheOperationsThatNeedMore` and `FullCellTest`.
+- **Later tests.** `FullDiskTest.fullMemoryRefusesOnlyTheOperationsThatNeedMore` and `FullCellTest`. The first failed before the fix, and three
+  more cases of `BookMemoryTest` with their parts taken out.
 - **Not covered.** Fills below full power count only once they exist, and supply beyond the horizon not at all. The entries in flight can pass the limit.
   A token with very many devices can still reach the full limit with four orders each.
 - **Cost.** One pass over the markets, and over each book that has a queue, each second. A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
+
+## Five-minute slots at full size
+
+This case once killed all three nodes: 2,250 feeders, 999,000 devices and five-minute slots over 72 hours, on three one-core nodes with the heap of a 4 GiB
+machine. Each device placed an order with a window of 36 hours. Then 10,000 commands/s followed, and one node was killed and restarted.
+Each build ran once, on cores that it shared with other work. The second also has later changes of the engine.
+
+| | Without reservations | With them |
+|---|---|---|
+| Nodes that ran out of memory | 0 | 0 |
+| First orders refused as `memory_full` | 245,689 | 255,371 |
+| Highest heap after a full collection, of 2,816 MiB | 2,275 MiB | 2,021 MiB |
+| Devices with a wrong sequence, after 3.2 million commands | 0 | 0 |
+| Longest wait of a command after the kill | 4.9 s | 41 s |
+
+Memory holds, but the load is beyond these nodes' CPU. They were saturated, leaders changed without a fault, and quotes often aged past 1 s.
+In the second run, the killed leader's standby first had to apply 3,700 deferred entries. That is open.
