@@ -115,7 +115,10 @@ class FleetCommandTest {
                 .filter(row -> !Instant.parse(row.split(",", -1)[0]).isAfter(until))
                 .count();
         try (LocalCluster cluster = startCluster(60)) {
-            runFleet("first", "--until", "2027-01-12T17:00:00Z");
+            // The run ends with its last decision, which can precede the first fill. A rerun sends no row again.
+            do {
+                runFleet("first", "--until", "2027-01-12T17:00:00Z");
+            } while (readRows("first/fills.csv").isEmpty());
             CompletableFuture<String> part = CompletableFuture.supplyAsync(
                     () -> runFleet("part-1", "--until", until.toString(), "--partition", "1/2"));
             cluster.killNode("node-1");
