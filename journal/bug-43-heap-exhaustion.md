@@ -16,11 +16,12 @@
   and 379 KB with 5-minute slots over 72 hours. No test compares it with the heap.
 - **Tests.** `FullDiskTest.scarceMemoryRefusesEnrolmentAndLargeBooksBeforeAllOrders`, `ControlStateTest.aLoadThatExceedsANodesMemoryIsRefused` and `BookMemoryTest`.
   Each failed with its part of the fix taken out.
-- **Later tests.** `FullDiskTest.fullMemoryRefusesOnlyTheOperationsThatNeedMore` and `FullCellTest`. The first failed before the fix, and three
+- **Later tests.** `FullDiskTest.fullMemoryRefusesOnlyTheOperationsThatNeedMore` and `FullCellTest`. The first failed before the fix; the second and three
   more cases of `BookMemoryTest` with their parts taken out.
 - **Not covered.** Fills below full power count only once they exist, and supply beyond the horizon not at all. The entries in flight can pass the limit.
   A token with very many devices can still reach the full limit with four orders each.
-- **Cost.** One pass over the markets, and over each book that has a queue, each second. A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
+- **Cost.** One pass over the markets, and over each book that has a queue, each second: 14 ms of CPU for 333,000 queued orders on 750 feeders.
+  A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
 
 ## Five-minute slots at full size
 

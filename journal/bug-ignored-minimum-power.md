@@ -4,5 +4,5 @@
 - **Symptom.** `cluster start --scenario` on existing data exited with 0, and the devices kept their old minimum power.
 - **Cause.** The scenario's hash omits the column.
 - **Fix.** The load records a second hash, and refuses a file that differs in it. Changing the first would refuse every stored cluster's own scenario.
-- **Test.** `OlderScenarioTest.changedMinimumPowerIsRefused`.
+- **Test.** `OlderScenarioTest.changedMinimumPowerIsRefused`, which fails without the fix.
 - **Limit.** A cluster that an earlier release loaded has no such hash, and still accepts the file.
