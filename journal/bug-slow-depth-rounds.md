@@ -22,6 +22,7 @@
 | Fills on later headroom inherited the order's timeout | It covers only the energy that began to wait | `SmallFeederTest` |
 | A release without headroom took depth for ever | Only what the headroom allows waits | The same |
 | Every waiting order counted the same headroom. The spread on `evening-peak` doubled | The headroom bounds the demand | The same |
+| After a partition, a limit order lost its demand before a round served it, and stalled | A demand stays until then, and a round whose demand has gone is repeated | The same, and 1 of 10,000 simulation seeds |
 
 ## Cost
 
@@ -29,8 +30,8 @@ Scale 0.002, seed 7101, one run each. Each cell is served % / supply spread in %
 
 | `simulate`, speed 120 | Before | After |
 |---|---|---|
-| `evening-peak` | 91.86 / 2.59 | 91.89 / 0.78 |
-| `herding` | 91.64 / 2.62 | 91.66 / 0.72 |
+| `evening-peak` | 91.86 / 2.59 | 91.85 / 0.78 |
+| `herding` | 91.64 / 2.62 | 91.62 / 0.93 |
 
 A slot with demand carries one number for each edge in its signals and replies. While one feeder holds the depth, the others quote the price that follows
 its trade. Between shards, a trade that competes with others or meets a repairing round can still time out, and then pays the spread.

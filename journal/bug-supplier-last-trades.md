@@ -8,7 +8,8 @@
 - **Fix.** The summaries that make a slot final carry each feeder's import and payment, and the root posts the difference (`ClosingCorrections`).
   After a new curve, each feeder keeps the old one until the measuring round ends, and corrects its payment on that (`ReplacedCurves`).
 - **Tests.** Three cases of `SliceValueTest`, and the last two steps of `MoneyPropertiesTest.supplierGetsTheCostAndNoHomesGainUnderCongestion`.
-  All failed without the fix.
+  All but the step at the slot's end, which needs 43 seeds, fail without the fix by default. On one day of `hot-spot`, `simulate --audit` found a
+  deviation of £38.50 without it, and no violation with it.
 - **Cost.** A root's settlement row can have a supplier's amount and a negative spread. Summaries have four more fields.
 - **Open.** The correction needs every feeder's import on one curve. It is skipped if a feeder is cut off during the republication, or until the
   next slot has ended, or if the slot ends before a new curve has been measured. The spread then keeps the difference.

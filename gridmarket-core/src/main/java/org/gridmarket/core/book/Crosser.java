@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
@@ -160,7 +161,11 @@ final class Crosser {
         long sellWatts = sumReleasableWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
             long buyWatts = sumReleasableWatts(buys, sellWatts + freeExportWatts);
-            if (sellWatts <= buyWatts) {
+            if (sellWatts <= buyWatts + freeImportWatts
+                    && buyWatts > 0
+                    && awaitDepth(sells.get(0).order(), slot, start, sellWatts - buyWatts)) {
+                return;
+            } else if (sellWatts <= buyWatts) {
                 releaseGroup(sells, start, sellWatts, sellWatts);
                 releaseGroup(buys, start, buyWatts, sellWatts);
                 return;
@@ -171,6 +176,17 @@ final class Crosser {
             }
             sellWatts = sumReleasableWatts(sells, buyWatts + freeImportWatts);
         }
+    }
+
+    /** Returns whether the groups wait, because their difference of {@code importWatts} trades on the slice. */
+    private boolean awaitDepth(int order, int slot, long start, long importWatts) {
+        int row = Horizon.toRow(slot, importWatts > 0 ? Direction.IMPORT : Direction.EXPORT);
+        long energyWh = Units.computeEnergyWh(Math.abs(importWatts), horizon.getEndSecond(slot) - start);
+        boolean waiting = energyWh > 0 && releaser.deferExcess(order, row, energyWh) > 0;
+        if (waiting) {
+            book.slices.requestReleaseDepth(order, row, energyWh);
+        }
+        return waiting;
     }
 
     /** Takes releases in order while they fit. The result, passed as {@code maxWatts}, selects the same ones. */

@@ -270,7 +270,6 @@ public final class Feeder implements Allocator {
         }
         book.releaseWait.retryIfExpired();
         queueServer.servePendingReleases();
-        book.releaseWait.finishPass();
         book.depthWait.retryIfExpired();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
@@ -282,6 +281,7 @@ public final class Feeder implements Allocator {
             }
         }
         crosser.crossQueues();
+        book.releaseWait.finishPass();
     }
 
     @Override

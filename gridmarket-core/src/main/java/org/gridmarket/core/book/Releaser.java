@@ -90,9 +90,7 @@ final class Releaser {
     private boolean awaitDepth(int order, int fill) {
         int row = getReleaseRow(order, fill);
         long energyWh = computeReleasableWh(order, fill);
-        // Even if the refund is capped at what was paid, the next fill would get the tranche that the release reaches.
-        long deferredWh = book.releaseWait.deferExcess(
-                order, row, energyWh, book.maker.computeSpread(row, energyWh) > MAX_IGNORED_LOSS);
+        long deferredWh = deferExcess(order, row, energyWh);
         if (deferredWh == 0) {
             return false;
         }
@@ -100,6 +98,13 @@ final class Releaser {
         plan.deferRelease(
                 schedule, fill, plan.getReleasedWh(schedule, fill) - energyWh + deferredWh, orders.getMinWatts(order));
         return true;
+    }
+
+    /** Returns the part of a release of {@code energyWh} in {@code row} that waits for depth. */
+    long deferExcess(int order, int row, long energyWh) {
+        // Even if the refund is capped at what was paid, the next fill would get the tranche that the release reaches.
+        return book.releaseWait.deferExcess(
+                order, row, energyWh, book.maker.computeSpread(row, energyWh) > MAX_IGNORED_LOSS);
     }
 
     /** Returns the part of the fill's planned release that the headroom allows. The rest would take depth that it cannot use. */

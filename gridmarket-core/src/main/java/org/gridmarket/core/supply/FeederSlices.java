@@ -243,7 +243,7 @@ public final class FeederSlices {
 
     /** Must precede a pass over the queue, in which the orders of the granted slots request the depth that they still need. */
     public void beginQueuePass() {
-        heldSlots.stream().forEach(slot -> waitingFills.removeSlot(horizon.toEpochSlot(slot)));
+        heldSlots.stream().forEach(slot -> waitingFills.removeServed(horizon.toEpochSlot(slot)));
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
@@ -397,6 +397,7 @@ public final class FeederSlices {
             return false;
         }
         reliefLoads.commitTransfer(epochSlot);
+        waitingFills.countRound(epochSlot);
         reportDue |= link.getSliceReport().repairCounts().get(epochSlot) != 0;
         boolean granted = awaitedSlots.get(slot)
                 && (moved || heldSlots.get(slot) || requestedSlots.get(slot) || listener.isFillWaiting(slot));
@@ -432,6 +433,9 @@ public final class FeederSlices {
                 }
                 awaitedSlots.set(slot, waitingFills.hasDemand(epochSlot) || waitingReleases.hasDemand(epochSlot));
                 requestedSlots.set(slot, demands.exceeds(round.demands(), epochSlot));
+                if (!requestedSlots.get(slot)) {
+                    waitingFills.markAnnounced(epochSlot);
+                }
             }
         }
         sendReport(

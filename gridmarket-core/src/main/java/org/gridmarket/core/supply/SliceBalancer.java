@@ -443,12 +443,12 @@ public final class SliceBalancer {
                 > computeRoundingWh(report);
     }
 
-    /** Returns whether the replies have demand that their round may not meet, because it began with less, or with another level. */
+    /** Returns whether the round may leave depth where it is not needed, because it began with another demand or level than its replies have. */
     private boolean hasMissedDemand(SliceReport report, long epochSlot) {
         return signal.round().isPreparing(epochSlot)
                 && Direction.BOTH.stream().anyMatch(direction -> {
                     long demandWh = computeDemandWh(report, epochSlot, direction);
-                    return demandWh > signal.round().demands().getWh(epochSlot, direction)
+                    return demandWh != signal.round().demands().getWh(epochSlot, direction)
                             || (demandWh > computeRoundingWh(report) && hasMissedLevel(report, epochSlot));
                 });
     }

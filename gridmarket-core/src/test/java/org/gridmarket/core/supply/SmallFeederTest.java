@@ -99,6 +99,26 @@ class SmallFeederTest {
         assertThat(sumAmounts("a")).isEqualTo(5000L * MIDDLE_PRICE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "gsp"})
+    void limitOrderGetsItsDepthWheneverAPartitionInterruptsItsRounds(String marketId) {
+        for (int startTick = 0; startTick < 8; startTick++) {
+            for (int tickCount = 4; tickCount < 12; tickCount++) {
+                buildTree(5, 10_000, 4000);
+                grid.place("a", sell(3000).withLimitPrice(MIDDLE_PRICE));
+                grid.runTicks(startTick);
+                grid.getNetwork().isolateMarket(marketId);
+                grid.runTicks(tickCount);
+                grid.getNetwork().clearFaults();
+                grid.runTicks(60);
+
+                assertThat(grid.sumEnergyWh("a"))
+                        .as("%d ticks from tick %d", tickCount, startTick)
+                        .isEqualTo(-3000);
+            }
+        }
+    }
+
     @Test
     void ordersThatShareTheHeadroomRequestItsDepthOnce() {
         buildTree(1, 10_000, 8000);
@@ -112,6 +132,26 @@ class SmallFeederTest {
 
         assertThat(sumAmounts("a") + sumAmounts("b")).isEqualTo(5000L * MIDDLE_PRICE);
         assertThat(grid.place("e", buy(2000)).sumAmounts()).isEqualTo(2000L * MIDDLE_PRICE);
+    }
+
+    @Test
+    void differenceOfTwoCrossedReleasesWaitsForDepth() {
+        buildTree(1, 10_000, 50_000);
+        grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0, 7000));
+        grid.enrolDevice(new Device("battery", "other-home", "left", DeviceKind.BATTERY, 5000, 5000, 5000));
+        grid.place("ev", buy(3500));
+        grid.runPriceRounds();
+        grid.place("battery", sell(2500));
+        grid.runPriceRounds();
+        grid.setLimits("left", 2000, 2000);
+        grid.runPriceRounds();
+
+        grid.cancel("ev");
+        grid.cancel("battery");
+        grid.runTicks(TIMEOUT_TICK_COUNT);
+
+        assertThat(grid.sumEnergyWh("ev")).isZero();
+        assertThat(sumAmounts("ev")).isZero();
     }
 
     @Test
