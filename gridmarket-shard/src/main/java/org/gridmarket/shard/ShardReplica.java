@@ -1,5 +1,6 @@
 package org.gridmarket.shard;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -11,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.log.LogEntry;
-import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.BackgroundRunner;
@@ -125,9 +126,9 @@ public final class ShardReplica {
         return diskState;
     }
 
-    /** Returns the state of the fullest heap among the shard's nodes. */
+    /** Returns the state of the fullest heap among the shard's nodes. This node's is current, and its peers' are sampled. */
     public MemoryState getMemoryState() {
-        return memoryState;
+        return Comparators.max(memoryState, node.memory().get().getState());
     }
 
     void setMemoryState(MemoryState newState) {

@@ -7,6 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -136,6 +138,91 @@ class MinimumPowerAllowanceTest {
 
         assertThat(List.of(grid.sumEnergyWh("ev"), grid.sumEnergyWh("a"))).containsExactly(0L, 2000L);
         grid.finishAudit();
+    }
+
+    /** The last turn leaves the buy 2 kW against the flexible sell, and the substation allows no export. */
+    @Test
+    void remainderIsCurtailedWithTheLocalSellThatAnAncestorCannotCarry() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "buyer", Side.BUY, 7000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "seller", Side.SELL, 11_000, ServiceLevel.SILVER);
+        grid.place("a", sell(1000).withPower(2000).withLevel(ServiceLevel.GOLD));
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 2000, 0);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("buyer")).isZero();
+    }
+
+    /** The flow must stay between 2 and 2.5 kW of export while there is a buy. */
+    @Test
+    void curtailmentOfFixedPowersEndsBelowAnOverload() {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "large-seller", Side.SELL, 11_000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "small-buyer", Side.BUY, 2000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "small-seller", Side.SELL, 7000, ServiceLevel.GOLD);
+        grid.place("a", buy(3500).withPower(7000).withLevel(ServiceLevel.BRONZE));
+        placeFixedOrder(grid, "large-buyer", Side.BUY, 3000, ServiceLevel.SILVER);
+        setBaseLoad(grid, "gsp", 22_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 2500, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    /** The substation's order to curtail every buy arrives only after the feeder has finished the curtailment that caused it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50_000})
+    void curtailmentOfFixedPowersEndsWithDelayedSignals(int maxReliefRent) {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, maxReliefRent)
+                .assignShard("substation", 1)
+                .build();
+        placeFixedOrder(grid, "first-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "buyer", Side.BUY, 5000, ServiceLevel.BRONZE);
+        placeFixedOrder(grid, "second-seller", Side.SELL, 5000, ServiceLevel.SILVER);
+        placeFixedOrder(grid, "third-seller", Side.SELL, 2000, ServiceLevel.SILVER);
+        setBaseLoad(grid, "substation", 22_000);
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 5000, 2500);
+
+        assertEventsEnd(grid);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a release stops at the minimum power, and no turn between two feeders is large enough for the rest")
+    void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
+        grid.place("c", buy(2500));
+        grid.setLimits("substation", 2000, 0);
+        grid.runPriceRounds();
+
+        grid.cancel("c");
+        grid.cancel("seller");
+        grid.runTicks(120);
+
+        assertThat(List.of(grid.sumEnergyWh("seller"), grid.sumEnergyWh("c"))).containsExactly(0L, 0L);
+    }
+
+    private static void assertEventsEnd(TestGrid grid) {
+        grid.runTicks(240);
+        int eventCount = grid.getEvents().size();
+        grid.runPriceRounds();
+
+        assertThat(grid.getEvents().size()).isEqualTo(eventCount);
+        grid.finishAudit();
+    }
+
+    private static void placeFixedOrder(TestGrid grid, String deviceId, Side side, int watts, ServiceLevel level) {
+        grid.enrolDevice(new Device(deviceId, "home-" + deviceId, "left", DeviceKind.BATTERY, watts, watts, watts));
+        grid.place(deviceId, TestOrder.of(side, watts / 2).withPower(watts).withLevel(level));
+        grid.runPriceRounds();
     }
 
     private static void enrolVehicle(TestGrid grid, String deviceId, String feederId) {

@@ -23,12 +23,12 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.HandoffStep;
-import org.gridmarket.protocol.v1.log.MarketCopy;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
@@ -111,10 +111,12 @@ public final class RecoveryCensus implements AutoCloseable {
                 .query(shard -> shard.handoff().listCopies())
                 .stream()
                 .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
+        long lastKnownMoveId = leader.getState().query(shard -> shard.handoff().getLastKnownMoveId());
         boolean isCurrent = !view.hasRecovered()
                 && view.getState().getMarketsList().stream().allMatch(market -> {
                     long moveId = market.getMove().getId();
                     return !market.getMove().getRunning()
+                            && (market.getMove().getSourceShardId() != shardId || moveId <= lastKnownMoveId)
                             && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
                 });
         return isCurrent ? RecoveryPlan.getDefaultInstance() : takeCensus().planRecovery(shardId);
