@@ -13,3 +13,4 @@
 - **Cost.** A root's settlement row can have a supplier's amount and a negative spread. Summaries have four more fields.
 - **Open.** The correction needs every feeder's import on one curve. It is skipped if a feeder is cut off during the republication, or until the
   next slot has ended, or if the slot ends before a new curve has been measured. The spread then keeps the difference.
+  `SliceValueTest` has expected failures for the first two. A fix would have each feeder keep its totals for every curve until the root has them.

@@ -284,13 +284,18 @@ class SliceValueTest {
         grid.finishAudit();
     }
 
-    @Test
-    void supplierGetsTheMeritOrderCostOnceAPartitionThatOutlastsTheSlotHasHealed() {
+    private void crossEdgeWhileCutOff() {
         buildSuppliedTree(4, 2000);
-        grid.getNetwork().isolateMarket("substation");
+        grid.getNetwork().isolateMarket("left");
         grid.runPriceRounds();
         grid.place("a", buy(800).withSlots(0, 0));
         grid.place("c", buy(800).withSlots(0, 0));
+        grid.runPriceRounds();
+    }
+
+    @Test
+    void supplierGetsTheMeritOrderCostOnceAPartitionThatOutlastsTheSlotHasHealed() {
+        crossEdgeWhileCutOff();
         grid.advanceTo(toSlotMillis(1));
         grid.getShard("gsp").restart();
         grid.getNetwork().clearFaults();
@@ -310,6 +315,29 @@ class SliceValueTest {
         grid.runPriceRounds();
 
         assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 400L * HIGH_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure("a replaced curve is settled only if the measuring round reaches every feeder")
+    void supplierGetsTheMeritOrderCostIfARepublicationFallsInAPartition() {
+        crossEdgeWhileCutOff();
+        publishSupply(8000);
+        grid.runPriceRounds();
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+    }
+
+    @Test
+    @ExpectedFailure("a summary describes only the latest closed slot")
+    void supplierGetsTheMeritOrderCostIfAPartitionOutlastsTwoSlots() {
+        crossEdgeWhileCutOff();
+        grid.advanceThroughGates(2);
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
     }
 
     @Test
