@@ -33,6 +33,9 @@ cut-off feeder no longer filled inside its allowance, and one cut-off seller fro
 | The home's other orders are accepted. They skip the locked slot only if they are on the same device or the opposite side | `lockedHomesPlaceOrdersDuringAPartition` |
 | After 6 s, a parent grants the headroom that the round does not need to the children without a reservation | `allowanceMovesBetweenOtherFeedersWhileASellerIsCutOff` |
 
+The first version also resumed grants when the clock jumped during a lock step, and so gave away the sellers' recalled allowance in 1 of
+2,000 seeds. `ReliefFundingPropertiesTest.overdueLockStepKeepsItsRecalledAllowance` runs that seed, which a change of the rules can shift.
+
 ## A late purchase left a part of the premium unpaid
 
 A buyer cannot buy seconds that have passed. In the running slot, the rent account therefore paid the premium for one message delay, with no fault.

@@ -50,6 +50,11 @@ final class ReliefParticipant {
         return getRequest().step() == ReliefStep.BUY && !hasResponse();
     }
 
+    /** Returns whether a step that has a timeout is running, even if the child has answered it. */
+    boolean hasTimedStep() {
+        return requested && getRequest().step() != ReliefStep.SELL;
+    }
+
     boolean isAwaited() {
         return requested && !hasResponse();
     }

@@ -70,9 +70,10 @@ final class ReliefRouter implements ReliefExecutor {
         return isLocked(row) && (!isOverdue() || hasUnforwardedTrade());
     }
 
-    /** A step that can time out has done so by then, and the next one has begun. */
+    /** A move can advance the clock past a running step's timeout, but that step still needs the recalled allowance. */
     private boolean isOverdue() {
-        return horizon.getClock().getRealMillis() >= deadlineMillis + STEP_TIMEOUT_MILLIS;
+        return horizon.getClock().getRealMillis() >= deadlineMillis + STEP_TIMEOUT_MILLIS
+                && participantsById.values().stream().noneMatch(ReliefParticipant::hasTimedStep);
     }
 
     /** Returns whether the market holds allowance that has arrived with a step, and so belongs to the round. */

@@ -38,8 +38,16 @@ class ReliefFundingPropertiesTest {
 
     @Test
     void networkRentIsNeverNegative() {
-        long firstSeed = Long.getLong("firstSeed", 1);
-        long seedCount = Long.getLong("seedCount", 150);
+        checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 150));
+    }
+
+    /** In this seed, a lock step is still running when its round becomes overdue. */
+    @Test
+    void overdueLockStepKeepsItsRecalledAllowance() {
+        checkSeeds(1664, 1);
+    }
+
+    private static void checkSeeds(long firstSeed, long seedCount) {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
