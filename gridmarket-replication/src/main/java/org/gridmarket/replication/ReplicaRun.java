@@ -185,6 +185,13 @@ final class ReplicaRun<C> {
             if (hasReports && (damage == null || isOverridden || damage.isRepairable(reports))) {
                 return reports;
             }
+            if (!hasReports && missingMembers.isEmpty() && reports.isLoneSurvivor()) {
+                LOG.warn(
+                        "Group {} waits for {}, because its files were used, copied or given to chown or chmod since the forced recovery."
+                                + " If those nodes are lost and this disk is current, stop the node and repeat 'cluster force-recovery'",
+                        config.groupId(),
+                        reports.listMissingMembers());
+            }
             missingMembers = reports.listMissingMembers();
             waitingFor = (hasReports ? "a peer with a log as complete as its own" : reports.describeWait())
                     + (damage == null ? "" : ", to repair " + damage.cause().getMessage());

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.replication.storage.RecoveryPermit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +149,21 @@ class RejoinTest extends ClusterFixture {
         assertThat(cluster.findLeader()).isEmpty();
         cluster.startNodes("a", "b");
         cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    @ExpectedFailure("chown and chmod alter the inode change time, as a copy does")
+    void recoveryPermitSurvivesAChangeOfPermissions() throws IOException {
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        Path vote = cluster.getDirectory("c").resolve("current/vote");
+        Object changeTime = Files.getAttribute(vote, "unix:ctime");
+
+        // That time has the resolution of a kernel tick.
+        while (Files.getAttribute(vote, "unix:ctime").equals(changeTime)) {
+            Files.setPosixFilePermissions(vote, Files.getPosixFilePermissions(vote));
+        }
+
+        assertThat(RecoveryPermit.isValid(cluster.getDirectory("c"))).isTrue();
     }
 
     @Test

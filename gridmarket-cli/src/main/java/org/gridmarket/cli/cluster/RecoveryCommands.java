@@ -129,6 +129,7 @@ final class RecoveryCommands {
             }
             data.forceRecovery();
             output.println("Start the node. Its peers or spares then copy its data.");
+            output.println("If you copy, chown or chmod its files before that start, repeat this command afterwards.");
             return true;
         }
 

@@ -59,9 +59,7 @@ public final class ReportSet {
     }
 
     public List<String> listMissingMembers() {
-        boolean isLoneSurvivor = listMembers().equals(List.of(nodeId))
-                && RecoveryEpochs.isInLaterEpoch(computeTarget().term(), 0);
-        return (isLoneSurvivor ? assignedMembers : listMembers())
+        return (isLoneSurvivor() ? assignedMembers : listMembers())
                 .stream().filter(member -> !reports.containsKey(member)).toList();
     }
 
@@ -122,6 +120,11 @@ public final class ReportSet {
         return listMembers().contains(nodeId)
                 ? "rejoin reports from " + listMissingMembers()
                 : "a running majority of " + listMembers();
+    }
+
+    public boolean isLoneSurvivor() {
+        return listMembers().equals(List.of(nodeId))
+                && RecoveryEpochs.isInLaterEpoch(computeTarget().term(), 0);
     }
 
     private GroupMembership getNewestMembership() {

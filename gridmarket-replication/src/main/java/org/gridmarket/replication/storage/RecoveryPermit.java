@@ -17,7 +17,8 @@ public final class RecoveryPermit {
     private RecoveryPermit() {}
 
     public static void writePermit(Path directory) throws IOException {
-        DurableFiles.writePrivateFile(directory.resolve(FILE_NAME), readVoteChangeTime(directory));
+        DurableFiles.writeAtomically(
+                directory.resolve(FILE_NAME), readVoteChangeTime(directory).getBytes(StandardCharsets.ISO_8859_1));
     }
 
     public static boolean isValid(Path directory) throws IOException {
