@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -24,6 +25,7 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.DiskSpace;
+import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -144,6 +146,19 @@ public final class ControlPlane implements AutoCloseable {
                         view, responses.stream().map(CompletableFuture::join).toList()));
     }
 
+    /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} and leave room for orders. It blocks. */
+    public void checkMemory(List<String> nodeIds, long addedBytes) {
+        for (String id : nodeIds) {
+            NodeStatus status = peers.fetchStatus(id);
+            MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
+            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > memory.getEnrolmentLimitBytes()) {
+                throw new InvalidInputException(id + " has no memory for " + (addedBytes >> 10)
+                        + " KiB more: its markets take " + (memory.usedBytes() >> 20) + " of "
+                        + (memory.getEnrolmentLimitBytes() >> 20) + " MiB");
+            }
+        }
+    }
+
     private CompletableFuture<NodeStatus> requestStatus(Member member) {
         return peers.requestStatus(member.getId())
                 .exceptionally(failure -> NodeStatus.getDefaultInstance())
@@ -159,6 +174,7 @@ public final class ControlPlane implements AutoCloseable {
                 .setDiskFreeBytes(disk.freeBytes())
                 .setDiskTotalBytes(disk.totalBytes())
                 .setDiskState(disk.getState())
+                .setMemoryUsedBytes(shardHost.getMarketMemory().usedBytes())
                 .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
                 .setMemoryState(shardHost.getMarketMemory().getState())
                 .putAllParameterHashes(listLeaders().stream()
