@@ -10,3 +10,6 @@
 | `MINIMUM_POWER` 4330 | A request of 3 W hid a sibling feeder's step of 1,380 W from the grandparent | The same, and a step is at least the power of one Wh |
 | `OVERLOAD` 775, 5349, 6035 | An order requested power for a fill that its energy or limit price kept below a raised minimum | It requests nothing. `ProgressChecker` had expected that impossible fill |
 | `STANDARD` 870 | None in the engine. Turns of 642 W took 3.5 s each between shards, one message a tick, and ended just after the checker's 60 s | None. The timeout is unchanged |
+
+One later seed is open, and an expected failure in `FailingSeedsTest`. A sell requests nothing in the running slot. It is not traced: the price floor
+of its home's delivered buy is suspected, which would make it an error of the checker.
