@@ -43,6 +43,7 @@ replica of the destination is replaced.
 
 - **`after=N` on a device's events.** The request of a client that saw the lost event N equals that of one that saw the reissued event N, so a node must refuse both or neither.
   Skipping sequences would separate them, but clients rely on gapless ones. The cursor `N@TIME` is exact.
+  `RestoredCursorTest.plainSequenceDoesNotSkipAReissuedEvent` is an expected failure.
 - **A survivor that runs from an old copy of its disk** can lack a cell or a market that it had once stored. A missing market is then reported, and needs a restore.
 - **The settlement of trades that were lost together with a departure** (`LostMoveTest`, expected failure). The destination's imported rows would correct the open slots,
   but not the closed ones or `replay`. Not built.

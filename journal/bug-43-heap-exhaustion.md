@@ -20,6 +20,7 @@
   more cases of `BookMemoryTest` with their parts taken out.
 - **Not covered.** Fills below full power count only once they exist, and supply beyond the horizon not at all. The entries in flight can pass the limit.
   A token with very many devices can still reach the full limit with four orders each.
+  `BookMemoryTest` has expected failures for the first two: `estimateIncludesTheLowPowerFillsOfQueuedOrders` and `admissionCountsSupplyBeyondTheHorizon`.
 - **Cost.** One pass over the markets, and over each book that has a queue, each second: 14 ms of CPU for 333,000 queued orders on 750 feeders.
   A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
 
@@ -38,4 +39,5 @@ Each build ran once, on cores that it shared with other work. The second also ha
 | Longest wait of a command after the kill | 4.9 s | 41 s |
 
 Memory holds, but the load is beyond these nodes' CPU. They were saturated, leaders changed without a fault, and quotes often aged past 1 s.
-In the second run, the killed leader's standby first had to apply 3,700 deferred entries. That is open.
+In the second run, the killed leader's standby first had to apply 3,700 deferred entries. That is open. It has no test, because `StandbyPolicy`
+sees neither the backlog nor the time that it takes to apply.

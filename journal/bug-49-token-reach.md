@@ -13,3 +13,5 @@
   stop a cut-off cell's trading, which the brief requires, since such a cell cannot tell a partition from a failed control shard. Its nodes receive
   the same messages in both cases, so no rule can serve one and refuse the other. Refusing only operator tokens would block deratings in that cell.
   A lone node accepts the token for 30 s, and for `cluster status`; any timeout above zero leaves such a window, unless a revocation waits for it to pass.
+  `ControlStateTest.cacheThatMissedARevocationDoesNotServeTheToken` is an expected failure for the 30 s. It uses two caches and no network, so it
+  would not detect a revocation that waits.

@@ -26,6 +26,7 @@ The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped
 ## Open
 
 - The crossing of one slot, and the curtailment of one feeder's fills against its opposite fills, cannot be interrupted. Closing a slot still reads every order.
+  `MassEventTest.oneSlotOfOneLargeFeederCrossesInSteps` is an expected failure for the crossing: one tick has 60,000 events.
 - A whole cell's restart took 162 s with all three nodes on one contended core (`tools/measure_recovery.py cell work --devices 100000 --rate 6000
   --warm-up-seconds 5 --duration-seconds 170`). A shard decides nothing until a replica has replayed its log. `SnapshotTriggerTest` has an expected
   failure for one gap, that no time bounds a leader's log; its share of the 162 s was not measured.

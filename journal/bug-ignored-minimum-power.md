@@ -6,3 +6,4 @@
 - **Fix.** The load records a second hash, and refuses a file that differs in it. Changing the first would refuse every stored cluster's own scenario.
 - **Test.** `OlderScenarioTest.changedMinimumPowerIsRefused`, which fails without the fix.
 - **Limit.** A cluster that an earlier release loaded has no such hash, and still accepts the file.
+  `UpgradeTest.changedMinimumPowerIsRefusedAfterAnUpgrade` is an expected failure.

@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -63,6 +64,12 @@ class MassEventTest {
 
         assertThat(IntStream.of(counts).sum()).isEqualTo(SLOT_COUNT * orderCount);
         assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(MAX_EVENTS_PER_TICK);
+    }
+
+    @Test
+    @ExpectedFailure("the budget interrupts a crossing sweep only between slots")
+    void oneSlotOfOneLargeFeederCrossesInSteps() {
+        assertThat(countEventsOfTick(createCrossingBook(ORDER_COUNT))).isLessThan(MAX_EVENTS_PER_TICK);
     }
 
     @Test

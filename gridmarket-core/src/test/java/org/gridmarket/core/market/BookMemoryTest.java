@@ -7,12 +7,16 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.MemoryPressure;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 
 class BookMemoryTest {
@@ -41,6 +45,57 @@ class BookMemoryTest {
         assertThat(grid.getFlowWatts("feeder", SLOT_COUNT)).isEqualTo(100L * deviceIds.length);
         assertThat(queuedBytes)
                 .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
+    }
+
+    @Test
+    @ExpectedFailure("a queued order reserves only the fills that it needs at full power")
+    void estimateIncludesTheLowPowerFillsOfQueuedOrders() {
+        int slotCount = 40;
+        long fillWatts = 100;
+        String[] deviceIds =
+                IntStream.range(0, 200).mapToObj(index -> "device-" + index).toArray(String[]::new);
+        long limitWatts = fillWatts * deviceIds.length;
+        TestGrid grid = GridBuilder.describeFeeder(limitWatts)
+                .set(Parameter.HORIZON_HOURS, 24)
+                .setSuppliedHours(24)
+                .addDevices("feeder", deviceIds)
+                .build();
+        grid.setChecksEnabled(false);
+        grid.apply(new Operation.SetMargin("feeder", limitWatts));
+        grid.runTicks(4);
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        for (String deviceId : deviceIds) {
+            grid.place(
+                    deviceId,
+                    buy(slotCount * fillWatts / 2)
+                            .withPower(slotCount * fillWatts)
+                            .withSlots(1, slotCount));
+        }
+        long queuedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
+
+        // Each step frees fillWatts, which one order takes in all its slots.
+        for (long marginWatts = limitWatts - fillWatts; marginWatts >= 0; marginWatts -= fillWatts) {
+            grid.apply(new Operation.SetMargin("feeder", marginWatts));
+            grid.runPriceRounds();
+        }
+
+        assertThat(queuedBytes)
+                .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
+    }
+
+    @Test
+    @ExpectedFailure("MemoryModel omits the supply that a root stores for slots beyond the horizon")
+    void admissionCountsSupplyBeyondTheHorizon() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        List<SlotSupply> slots = IntStream.range(30 * 48, 90 * 48)
+                .mapToObj(slot -> new SlotSupply(TestGrid.toSlotMillis(slot), List.of(new Tranche(slot, slot))))
+                .toList();
+        Operation supply = new Operation.PublishSupply("feeder", slots);
+        long admittedBytes = grid.getQueries("feeder").estimateAddedBytes(supply);
+
+        grid.apply(supply);
+
+        assertThat(admittedBytes).isGreaterThanOrEqualTo((long) (Integer.BYTES + Long.BYTES) * slots.size());
     }
 
     @Test

@@ -22,12 +22,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
+import org.gridmarket.scenario.Scenario;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,50 @@ class UpgradeTest {
 
         assertThat(readEntries(mixed)).isEqualTo(entries);
         assertThat(listStateFiles(mixed)).isNotEmpty().isEqualTo(stateFiles);
+    }
+
+    @Test
+    @ExpectedFailure("a load by 0.1.0 has no min_power_hash to compare with")
+    void changedMinimumPowerIsRefusedAfterAnUpgrade() throws Exception {
+        extractFixture(ARCHIVE_NAMES.get(0));
+        LocalClusterOptions options = TestClusters.createOptions(directory.resolve("paused"));
+        try (LocalCluster cluster = LocalCluster.start(options, writeFixtureScenario(""));
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ScenarioLoader loader = new ScenarioLoader(writeFixtureScenario("3"));
+
+            assertThatThrownBy(() -> loader.loadInto(client, new ClusterMonitor(client, () -> {})))
+                    .hasMessageContaining("min_power_kw");
+        }
+    }
+
+    /** Writes the network and the devices that the fixtures were loaded with. An empty {@code minPowerKw} changes nothing. */
+    private Scenario writeFixtureScenario(String minPowerKw) throws IOException {
+        Path files = Files.createDirectories(directory.resolve("scenario"));
+        Files.writeString(files.resolve("network.csv"), """
+                node_id,parent_id,kind,import_limit_kw,export_limit_kw
+                gsp,,gsp,60,60
+                north,gsp,substation,20,20
+                south,gsp,substation,30,30
+                north-1,north,feeder,12,12
+                north-2,north,feeder,12,12
+                south-1,south,feeder,12,12
+                """);
+        StringBuilder devices =
+                new StringBuilder("device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,min_power_kw\n");
+        for (String feederId : List.of("north-1", "north-2", "south-1")) {
+            for (int index = 0; index < 3; index++) {
+                devices.append("""
+                        %1$s-ev,%1$s,%2$s,ev,7,0,%3$s
+                        %1$s-battery,%1$s,%2$s,battery,5,5,%3$s
+                        """.formatted(feederId + "-home-" + index, feederId, minPowerKw));
+            }
+        }
+        Files.writeString(files.resolve("devices.csv"), devices);
+        Files.writeString(files.resolve("supply.csv"), """
+                published_at,gsp_id,start,price_per_mwh,quantity_kw
+                2030-01-15T17:00:00Z,gsp,2030-01-15T17:00:00Z,80,60
+                """);
+        return Scenario.open(files);
     }
 
     private static List<Path> listStateFiles(Path clusterDirectory) throws IOException {
