@@ -38,6 +38,26 @@ The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of
 | `now_cursor_loses_events.py`, likewise | Accepts 503 during the fault | Stricter: a 503 issues no cursor, and a 410 or a repeated event now fails | None |
 | `gateway_now_cursor_loses_events.py`, likewise | Accepts `OUT_OF_RANGE` for the cursor `incomplete` | As strict on silent loss. **Weaker** on resuming: that client must read its schedules again | **Open** |
 
+## The repairs and later changes
+
+A second model, which had written none of these, read them at `a2bf5157`. It planted no faults, so each verdict comes from reading alone.
+
+| Check | Change | Verdict | Repair |
+|---|---|---|---|
+| `MultiDaySimulation`, `FaultSimulationTest` | Every run reaches the demand cap (`da0fb347`) | Accepted by a third reader | None |
+| `MoneyPropertiesTest.hasNeighbourReleased` | A gain of 0.1p needs a neighbour's release in that step | Stricter than the general allowance, but weaker than the first bound: it does not check that the neighbour lost anything | None |
+| `MoneyPropertiesTest`, supplier | Checked in every step, at a slot's end and at a republication | Stricter | None |
+| `SlotTrades` | A new check of each home, which allows a spread at a command and, with several shards, after 3 s | Adds coverage, with two gaps. The allowed spread is computed from the amount charged, so no overcharge of such a trade can fail. A relief price only needs an opposite fill that matches it | **Open.** Only the property of a home that trades alone bounds the spread |
+| `ChangeSender` | Dates a call when the client subscribes to its body, not 0.5 s later | Stricter. An earlier time orders more pairs, so a delayed write can cause a false alarm but hides nothing | None |
+| `ReleasedResponses` | Derives each difference from the new events | Stricter than before. For an order that traded since the upgrade, it compares the totals of the schedule and of the open statement lines, but not their times. Its retry would accept a response that is wrong only briefly | None |
+| `TestGrid.canConflictWithLock` | A deferral needs several shards and a conflicting queued order of the home | Stricter than the plain retry. It does not check that a lock exists, so it accepts a needless deferral of such a command for 20 ticks | None |
+| `FleetCommandTest` | Repeats the first run until it has a fill | **Weaker.** A first run that omits all its fills now passes if a resumed one writes them. The race behind the one failure was inferred, not reproduced. Only the test's timeout ended the loop | At most 20 runs. **Open:** the omission |
+| `OlderScenarioTest` | Waits until no forecast is pending, and checks the load's result | Stricter: a pending forecast showed the higher load, which hid an overwrite | None |
+| `ScriptedCluster` | Finds a repeated decision by device, sequence and `DecodedEvent.isDecisionOf` | As strict. The fake shares that method with the product, so it cannot reveal a fault in it | None |
+| `HttpApiTest` | Sums `energyKwh` under `changes` only | As strict: `requestedTerms` are no trades | None |
+| `ReferenceFeeder` | Keeps each Wh's price, and releases those beyond a new limit | As strict: it adds no tolerance, and judges each Wh instead of the mean | None |
+| `LostMoveTest` | Tests of the repair replace two that awaited a report | Stricter: one owner, the orders, the stream and the audit. The report of a missing market is still checked | None |
+
 ## Older changes
 
 | Check | Change | Verdict | Repair |

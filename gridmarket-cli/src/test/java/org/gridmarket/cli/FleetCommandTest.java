@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class FleetCommandTest {
     private static final String CLOCK_START = "2027-01-12T19:00:00Z";
+    private static final int MAX_RUNS_WITHOUT_FILL = 20;
 
     @TempDir
     Path directory;
@@ -116,7 +117,9 @@ class FleetCommandTest {
                 .count();
         try (LocalCluster cluster = startCluster(60)) {
             // The run ends with its last decision, which can precede the first fill. A rerun sends no row again.
+            int runCount = 0;
             do {
+                assertThat(runCount++).as("runs without a fill").isLessThan(MAX_RUNS_WITHOUT_FILL);
                 runFleet("first", "--until", "2027-01-12T17:00:00Z");
             } while (readRows("first/fills.csv").isEmpty());
             CompletableFuture<String> part = CompletableFuture.supplyAsync(
