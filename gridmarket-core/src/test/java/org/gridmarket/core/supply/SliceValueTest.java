@@ -284,18 +284,19 @@ class SliceValueTest {
         grid.finishAudit();
     }
 
-    private void crossEdgeWhileCutOff() {
+    private void crossEdgeWhileCutOff(String marketId) {
         buildSuppliedTree(4, 2000);
-        grid.getNetwork().isolateMarket("left");
+        grid.getNetwork().isolateMarket(marketId);
         grid.runPriceRounds();
         grid.place("a", buy(800).withSlots(0, 0));
         grid.place("c", buy(800).withSlots(0, 0));
         grid.runPriceRounds();
     }
 
-    @Test
-    void supplierGetsTheMeritOrderCostOnceAPartitionThatOutlastsTheSlotHasHealed() {
-        crossEdgeWhileCutOff();
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void supplierGetsTheMeritOrderCostOnceAPartitionThatOutlastsTheSlotHasHealed(String marketId) {
+        crossEdgeWhileCutOff(marketId);
         grid.advanceTo(toSlotMillis(1));
         grid.getShard("gsp").restart();
         grid.getNetwork().clearFaults();
@@ -320,7 +321,7 @@ class SliceValueTest {
     @Test
     @ExpectedFailure("a replaced curve is settled only if the measuring round reaches every feeder")
     void supplierGetsTheMeritOrderCostIfARepublicationFallsInAPartition() {
-        crossEdgeWhileCutOff();
+        crossEdgeWhileCutOff("left");
         publishSupply(8000);
         grid.runPriceRounds();
         grid.getNetwork().clearFaults();
@@ -332,7 +333,7 @@ class SliceValueTest {
     @Test
     @ExpectedFailure("a summary describes only the latest closed slot")
     void supplierGetsTheMeritOrderCostIfAPartitionOutlastsTwoSlots() {
-        crossEdgeWhileCutOff();
+        crossEdgeWhileCutOff("left");
         grid.advanceThroughGates(2);
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
