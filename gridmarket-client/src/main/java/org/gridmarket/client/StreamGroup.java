@@ -180,6 +180,10 @@ final class StreamGroup implements CommandPath {
             return false;
         }
         openStreams(newSubscription);
+        if (newSubscription instanceof EventSubscription) {
+            // One that comes from a gateway knows its shards already, so it reports none as new.
+            routing.getTable().shards().keySet().forEach(this::getStream);
+        }
         return true;
     }
 

@@ -57,6 +57,22 @@ class GatewayPartitionTest {
     }
 
     @Test
+    void subscriptionThatBeganOnAGatewayContinuesDirectly() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
+            // This keeps the session active, on streams of its own.
+            client.subscribeEvents(
+                    EventSelection.FROM_START.withFeeders(List.of(ScriptedCluster.FEEDER_ID)), (shardId, event) -> {});
+            waitUntil(client::usesGateway);
+            EventSubscription subscription = client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {});
+
+            cluster.gatewayHeartbeat = UNREACHABLE_REPORT;
+            waitUntil(() -> !subscription.getPositions().isEmpty());
+
+            assertThat(subscription.getPositions()).containsOnlyKeys(ScriptedCluster.SHARD_ID);
+        }
+    }
+
+    @Test
     void shardIsUnreachableOnlyWhileNoLeaderAnswersTheSearch() throws InterruptedException {
         try (GridClient client = GridClient.create(cluster.createOptions())) {
             cluster.steps.add(Step.IGNORE);
