@@ -30,6 +30,10 @@ import org.gridmarket.shard.ShardLeader;
 public final class StatusReports {
 
     public static final String PAUSED_LEADER = "its leader is paused, and decides nothing";
+
+    /** Starts a problem that is permanent, so no command waits for its end. */
+    public static final String LOST_TRADES = "settlement and replay lack trades that markets ";
+
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
     private StatusReports() {}
@@ -109,14 +113,13 @@ public final class StatusReports {
                         + "; if that persists, restore a backup";
             }
         }
+        int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
         List<String> incompleteIds =
                 leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
-        if (!incompleteIds.isEmpty()) {
-            return "settlement and replay lack trades that markets " + incompleteIds
+        if (count == 0 && !incompleteIds.isEmpty()) {
+            return LOST_TRADES + incompleteIds
                     + " made before a lost move; only the restore of an earlier backup corrects that";
         }
-
-        int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
         return count == 0 ? "" : count + " markets are reconciling their allowances";
     }
 

@@ -5,6 +5,7 @@ import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
 
 import java.util.List;
 import java.util.Set;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
@@ -124,6 +125,22 @@ class ChangeLedgerTest {
                 .isEmpty();
         assertThat(new ChangeLedger(earlierState, 200).findConflict(createRowTicket(2, 0), createLimit("f", 0, 29)))
                 .isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure("a record of 0.1.0 with one subject does not show whether a load or an operator wrote it")
+    void loneSubjectThatAnEarlierReleaseLoadedSupersedesNoRow() {
+        List<ChangeSubject> loaded = List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.SUPPLY, "f"));
+        execute(createTicket(1, 1000), loaded);
+
+        ChangeLedger upgraded = new ChangeLedger(
+                ledger.captureState().toBuilder()
+                        .clearIncludesChangeTimes()
+                        .clearChangeTimes()
+                        .build(),
+                200);
+
+        assertThat(upgraded.listChangedParts(createRowTicket(2, 0), loaded)).isEmpty();
     }
 
     @Test

@@ -264,7 +264,8 @@ public final class ClusterMaintenance {
     private static List<String> listPauseProblems(ClusterStatus status) {
         return status.getShardsList().stream()
                 .flatMap(shard -> shard.getProblemsList().stream())
-                .filter(problem -> !problem.equals(StatusReports.PAUSED_LEADER))
+                .filter(problem ->
+                        !problem.equals(StatusReports.PAUSED_LEADER) && !problem.startsWith(StatusReports.LOST_TRADES))
                 .toList();
     }
 

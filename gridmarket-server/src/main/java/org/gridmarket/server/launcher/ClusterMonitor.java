@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.StatusReports;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.MarketDetail;
@@ -89,6 +90,7 @@ public final class ClusterMonitor {
 
     private static List<String> listHealthProblems(ClusterStatus status) {
         List<String> problems = listProblems(status);
+        problems.removeIf(problem -> problem.contains(StatusReports.LOST_TRADES));
         for (ShardStatus shard : status.getShardsList()) {
             checkRulesVersion(shard);
             String preferredId = shard.getAssignment().getReplicaNodeIds(0);

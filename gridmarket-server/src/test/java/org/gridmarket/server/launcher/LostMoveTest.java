@@ -99,6 +99,7 @@ class LostMoveTest {
         loseTradeAndDeparture(firstShardId);
 
         assertThat(listOrderIds()).containsExactly("missed");
+        cluster.awaitHealthy();
         assertThatThrownBy(() -> client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {})
                         .getCompletion()
                         .get())
