@@ -13,3 +13,6 @@
 
 One later seed is open, and an expected failure in `FailingSeedsTest`. A sell requests nothing in the running slot. It is not traced: the price floor
 of its home's delivered buy is suspected, which would make it an error of the checker.
+
+Seeds 1 to 25,000 of each workload have six more untraced failures on commit `2570d65b`'s engine. Headroom is idle in the running slot in `STANDARD` 6001,
+`MINIMUM_POWER` 10367 and 11490, and `TIGHT` 8031 and 14514. `STANDARD` 6429 fails `CUT_OFF_FEEDER_TRADES`.

@@ -1,15 +1,17 @@
-# What the fixes of 0.2.0 cost on the order path
+# What the fixes of 0.2.0 cost
 
-`bench --nodes 3 --cores-per-node 1 --devices 100000 --rate 4000 --warm-up-seconds 10 --duration-seconds 10 --seed 1`, three alternating runs
+`bench --nodes 3 --cores-per-node 1 --devices 100000 --rate 15000 --warm-up-seconds 20 --duration-seconds 10 --seed 1`, three alternating runs
 each on an idle 32-core AMD EPYC machine. No run had a violation.
 
 | | 55f484b | 0.2.0 |
 |---|---|---|
-| Median latency | 23 to 29 ms | 39 to 40 ms |
-| p99 latency | 44 to 64 ms | 75 to 83 ms |
-| Server CPU per command | 328 to 363 µs | 327 to 357 µs |
+| Median latency | 32 to 43 ms | 46 to 48 ms |
+| p99 latency | 65 to 75 ms | 90 to 93 ms |
+| Server CPU per command | 89 to 97 µs | 123 to 160 µs |
+| Energy served | 50.3 to 50.4% | 50.3 to 50.4% |
 
-The rise in latency was not traced to one fix. Higher rates were not measured, so the figures of `docs/performance.md` are those of the earlier rules.
+The rise was not traced to one fix. Higher rates were not measured, so the figures of `docs/performance.md` are those of the earlier rules.
+`simulate` of the four-day hot spot reached 90% in 384 s instead of 183 s, once each on busy cores. Most stack samples were in a parent's signals to its feeders.
 
-With `tools/evaluate_allocation.py` and seed 7101, on a development build, the energy served was within 0.1 point of 55f484b. In the city's fortnight the worst
-1% of homes, which is one to three homes, fell from 90.9% to 86.6% for gold and from 69.2% to 65.2% for bronze.
+`tools/evaluate_allocation.py` ran ten cases with seed 7101 on commit `9005fb4f`, and found no violation. The share of the optimum was within
+0.1 point of the ranges in `docs/allocation-quality.md`. In the city's fortnight the worst 1% of homes got 89.7, 62.6 and 67.4% for gold, silver and bronze.

@@ -9,3 +9,7 @@ Independent tests of the clients and the operator's tools tried these on develop
 | Confirmed, and unchanged | A read-only token cannot read moves or loads. An aggregator can read parameters over gRPC. A removed node answers `/readyz` with 200. A `baseLoad` list may name a half hour twice. OpenADR lags a trade by up to 3 s. `submitNext` and quote subscriptions wait out a client's partition from a leader |
 | Seen once, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores. A damaged external archive stalled a backup for over 70 s. `audit` found a relief purchase 1,169 W short of its sale |
 | Not tried | `bench` seed 7312 at full size, a node that fails during `override-gate`, and settlement on a node that lacks a new cell |
+
+An independent check of clients' records ran on commit `2570d65b`, with 14 faults and 13,616 decisions, and **failed** six times. Two cancelled fills
+stayed firm, which resembles the known case between feeders. Four releases of sells were better for the home than any fill's mean price. That
+checker predates the release by each Wh's own price, which may explain them. Neither kind was traced. Durability, order, flows and settlement held.
