@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
@@ -59,12 +61,16 @@ class FleetCommandTest {
         return InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
     }
 
-    private void emptyAndRefillShards(Path clusterFile) {
-        Stream<Object> move = Stream.of("cluster", "move", "--to-shard", 2, "--cluster", clusterFile);
+    private void moveAllMarkets(Path clusterFile, int shardId) {
+        Stream<Object> move = Stream.of("cluster", "move", "--to-shard", shardId, "--cluster", clusterFile);
         assertThat(runCommand(Stream.concat(
                                 move, scenario.getNetwork().getNodes().stream().map(NetworkNode::id))
                         .toArray()))
-                .contains("Moved", "to shard 2");
+                .contains("Moved", "to shard " + shardId);
+    }
+
+    private void emptyAndRefillShards(Path clusterFile) {
+        moveAllMarkets(clusterFile, 2);
         assertThat(runCommand("cluster", "rebalance", "--sample-seconds", 0, "--dry-run", "--cluster", clusterFile))
                 .contains("Would move")
                 .doesNotContain("Moved");
@@ -74,6 +80,12 @@ class FleetCommandTest {
 
     private List<String> readRows(String file) throws IOException {
         return Files.readAllLines(directory.resolve(file)).stream().skip(1).toList();
+    }
+
+    private long countDueRows(Instant until) throws IOException {
+        return readRows("scenario/orders.csv").stream()
+                .filter(row -> !Instant.parse(row.split(",", -1)[0]).isAfter(until))
+                .count();
     }
 
     private BigDecimal sumColumn(String file, int index) throws IOException {
@@ -112,9 +124,7 @@ class FleetCommandTest {
     @Test
     void decidesEachRowOnceOverResumedAndPartitionedRunsWithALeaderKilled() throws Exception {
         Instant until = Instant.parse(CLOCK_START).plusSeconds(300);
-        long rowCount = readRows("scenario/orders.csv").stream()
-                .filter(row -> !Instant.parse(row.split(",", -1)[0]).isAfter(until))
-                .count();
+        long rowCount = countDueRows(until);
         try (LocalCluster cluster = startCluster(60)) {
             // The run ends with its last decision, which can precede the first fill. A rerun sends no row again.
             int runCount = 0;
@@ -150,6 +160,30 @@ class FleetCommandTest {
             assertThat(fills.stream().distinct().filter(Set.copyOf(readRows("replayed/fills.csv"))::contains))
                     .hasSameSizeAs(fills);
         }
+    }
+
+    @Test
+    void partitionsThatStartOnEitherSideOfAMoveSendEachRowOnce() throws Exception {
+        long rowCount = countDueRows(Instant.parse(CLOCK_START));
+        try (LocalCluster cluster = startCluster(1)) {
+            moveAllMarkets(cluster.getClusterFilePath(), 2);
+            long firstCount = countCommandsAfterRun("1/2");
+            moveAllMarkets(cluster.getClusterFilePath(), 1);
+            long secondCount = countCommandsAfterRun("2/2");
+
+            assertThat(List.of(firstCount, secondCount)).doesNotContain(0L);
+            assertThat(firstCount + secondCount).isEqualTo(rowCount);
+            // This rerun must find its decisions on shard 1, which the other partition records.
+            countCommandsAfterRun("2/2");
+            assertThat(countCommandsAfterRun("1/1")).isEqualTo(rowCount);
+        }
+    }
+
+    private long countCommandsAfterRun(String partition) {
+        String output = runFleet("results", "--until", CLOCK_START, "--partition", partition);
+        Matcher matcher = Pattern.compile("(\\d+) commands decided").matcher(output);
+        assertThat(matcher.find()).as(output).isTrue();
+        return Long.parseLong(matcher.group(1));
     }
 
     @Test

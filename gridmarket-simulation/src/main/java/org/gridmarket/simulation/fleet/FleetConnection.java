@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,7 +84,7 @@ final class FleetConnection implements AutoCloseable {
     }
 
     boolean ownsMarket(String marketId) {
-        return partition.containsShard(routing.getShardId(marketId));
+        return partition.containsMarket(marketId);
     }
 
     List<String> getFeederIds() {
@@ -111,8 +112,7 @@ final class FleetConnection implements AutoCloseable {
     }
 
     /**
-     * Subscribes to events, and returns once the past ones have been delivered. The two listeners receive the same
-     * events unless a feeder moves between the shards of two partitions.
+     * Subscribes to events, and returns once the past ones have been delivered.
      *
      * @param feederListener receives the events of the feeders whose commands this partition sends
      * @param shardListener receives the events that the partition's shards emit, which their settlement covers
@@ -137,7 +137,9 @@ final class FleetConnection implements AutoCloseable {
                     }
                 });
         watchForFailure(subscription.getCompletion());
-        Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(listShardIds(), client.getQueries()::getShard);
+        Set<Integer> shardIds = new HashSet<>(listShardIds());
+        feederIds.forEach(feederId -> shardIds.add(routing.getShardId(feederId)));
+        Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(shardIds, client.getQueries()::getShard);
         awaitEvents(Maps.transformValues(states, state -> Futures.await(state).historyPosition()));
     }
 
