@@ -72,22 +72,33 @@ class DivergedLeaderTest {
         assertThat(isQuarantined("b")).isFalse();
     }
 
+    @Test
+    void leaderWithAnotherTickCountRecovers() throws IOException {
+        applyUnloggedEntry(LogEntry.newBuilder().setTick(true));
+
+        awaitCondition().until(() -> isQuarantined("a"));
+        client.submit(createCommands("far-0", 1, 1));
+        assertThat(isQuarantined("b")).isFalse();
+    }
+
     /** Applies an operation that is in no log. */
     private void corruptLeaderState() {
-        ShardRecoveryTest.moveLeader(cluster, "a");
-        ShardLeader leader = cluster.getHost("a").requireLeader(FAR_SHARD);
         Operation operation = new Operation.EnrolDevices(
                 "far", List.of(new Device("unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));
+        applyUnloggedEntry(LogEntry.newBuilder()
+                .addOperationBatches(OperationBatch.newBuilder()
+                        .addOperations(OperationCodec.encode(operation).toByteString())));
+    }
+
+    private void applyUnloggedEntry(LogEntry.Builder entry) {
+        ShardRecoveryTest.moveLeader(cluster, "a");
+        ShardLeader leader = cluster.getHost("a").requireLeader(FAR_SHARD);
         leader.getState()
                 .callLocked(applier -> applier.apply(
                         0,
                         leader.getTerm(),
-                        LogEntry.newBuilder()
-                                .setMarketMillis(applier.getView().queries().getMarketMillis())
+                        entry.setMarketMillis(applier.getView().queries().getMarketMillis())
                                 .setMonotonicMillis(applier.getView().monotonicMillis())
-                                .addOperationBatches(OperationBatch.newBuilder()
-                                        .addOperations(
-                                                OperationCodec.encode(operation).toByteString()))
                                 .build()));
     }
 

@@ -1,6 +1,7 @@
 package org.gridmarket.shard;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class DivergenceDetector {
     /** Forgets the hashes of a state that has been replaced. */
     synchronized void reset() {
         ownHashes.clear();
+        loggedHash = null;
         disputed = false;
     }
 
@@ -108,8 +110,9 @@ final class DivergenceDetector {
             int weight = isLeader && peerReport.getUnverifiedCopy() ? 0 : 1;
             peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, weight, Integer::sum));
         }
-        peersDisagree =
-                voteCounts.keySet().stream().map(StateHash::getIndex).distinct().count() < voteCounts.size();
+        peersDisagree = reportsByNodeId.values().stream()
+                .anyMatch(first ->
+                        reportsByNodeId.values().stream().anyMatch(second -> doReportsDisagree(first, second)));
         updateDispute();
         return voteCounts.entrySet().stream()
                 .filter(votes -> contradictsOwnHash(votes.getKey()))
@@ -121,9 +124,10 @@ final class DivergenceDetector {
     /** A hash covers all earlier output, so a peer that agrees at a later index also agrees at the contradicted one. */
     private void updateDispute() {
         OptionalLong contradictedIndex = Stream.concat(
-                        Stream.ofNullable(loggedHash),
-                        reportsByNodeId.values().stream().flatMap(report -> report.getHashesList().stream()))
-                .filter(this::contradictsOwnHash)
+                        Stream.ofNullable(loggedHash).filter(hash -> isMissingAfterStart(ownHashes, hash)),
+                        reportsByNodeId.values().stream()
+                                .flatMap(report -> report.getHashesList().stream())
+                                .filter(this::contradictsOwnHash))
                 .mapToLong(StateHash::getIndex)
                 .min();
         disputed = contradictedIndex.isPresent()
@@ -135,6 +139,23 @@ final class DivergenceDetector {
     }
 
     private boolean contradictsOwnHash(StateHash hash) {
-        return ownHashes.stream().anyMatch(own -> own.getIndex() == hash.getIndex() && own.getHash() != hash.getHash());
+        return contradictsHashes(ownHashes, hash);
+    }
+
+    private static boolean doReportsDisagree(StateHashReport first, StateHashReport second) {
+        return second.getHashesList().stream().anyMatch(hash -> contradictsHashes(first.getHashesList(), hash));
+    }
+
+    /**
+     * Returns whether the consecutive {@code hashes} of one replica span the index of {@code hash} and lack it. The state determines which
+     * entries are checkpoints, so two diverged replicas may have no index in common.
+     */
+    private static boolean contradictsHashes(Collection<StateHash> hashes, StateHash hash) {
+        return isMissingAfterStart(hashes, hash)
+                && hashes.stream().anyMatch(other -> other.getIndex() >= hash.getIndex());
+    }
+
+    private static boolean isMissingAfterStart(Collection<StateHash> hashes, StateHash hash) {
+        return !hashes.contains(hash) && hashes.stream().anyMatch(other -> other.getIndex() <= hash.getIndex());
     }
 }

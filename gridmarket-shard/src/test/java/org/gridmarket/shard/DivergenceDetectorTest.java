@@ -95,12 +95,51 @@ class DivergenceDetectorTest {
         assertThat(detector.doPeersDisagree()).isFalse();
     }
 
+    @Test
+    void aCheckpointBetweenTwoOwnCheckpointsIsADivergence() {
+        detector.recordOwnHash(createHash(11, 101));
+
+        assertThat(receiveReport("b", createReport(createHash(3, 99), createHash(15, 102))))
+                .isNull();
+        assertThat(receiveReport("b", createReport(createHash(9, 200)))).isEqualTo(new Divergence(9, false));
+        assertThat(detector.isDisputed()).isTrue();
+        assertThat(receiveReport("c", createReport(createHash(9, 200)))).isEqualTo(new Divergence(9, true));
+    }
+
+    @Test
+    void aLoggedCheckpointThatTheReplicaLacksIsADispute() {
+        detector.recordLoggedHash(createHash(3, 99));
+        assertThat(detector.isDisputed()).isFalse();
+        detector.recordLoggedHash(createHash(9, 200));
+        assertThat(detector.isDisputed()).isTrue();
+    }
+
+    @Test
+    void peersWithInterleavedCheckpointsDisagree() {
+        detector.reset();
+        receiveReport("b", createReport(createHash(7, 100), createHash(11, 101)));
+        receiveReport("c", createReport(createHash(9, 200), createHash(13, 201)));
+
+        assertThat(detector.doPeersDisagree()).isTrue();
+    }
+
+    private static StateHashReport createReport(StateHash... hashes) {
+        return StateHashReport.newBuilder().addAllHashes(List.of(hashes)).build();
+    }
+
+    private Divergence receiveReport(String peerId, StateHashReport report) {
+        return detector.compare(peerId, report, List.of("a", "b", "c"), true);
+    }
+
     private Divergence receiveHash(String peerId, long hash) {
-        return detector.compare(
-                peerId, StateHashReport.newBuilder().addHashes(createHash(hash)).build(), List.of("a", "b", "c"), true);
+        return receiveReport(peerId, createReport(createHash(hash)));
     }
 
     private static StateHash createHash(long hash) {
-        return StateHash.newBuilder().setIndex(7).setHash(hash).build();
+        return createHash(7, hash);
+    }
+
+    private static StateHash createHash(long index, long hash) {
+        return StateHash.newBuilder().setIndex(index).setHash(hash).build();
     }
 }
