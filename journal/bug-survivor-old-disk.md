@@ -8,6 +8,7 @@
 - **Second cause:** with the reports, the test still lost entries, because the Raft library elects the only member of a log without asking the gate. Such a log is now quarantined if a peer has a later one.
 - **Test:** `RejoinTest.survivorWithADiskFromBeforeItsPeersRejoinedWaitsForThem`, which failed without the fix.
 - **Cost:** a survivor that restarts while it is alone waits until `force-recovery` is repeated.
-- **Open:** a second tester found that `chown` or `chmod` before the first start also voids the permit (`RejoinTest`, expected failure). The command and the node's log say to repeat the command.
-  Inode numbers would survive that, but a restored copy can get the same ones, and would then lose orders.
+- **Regression:** a second tester found that `chown` or `chmod` before the first start also voided the permit. Inode numbers would survive that, but a restored
+  copy can get the same ones. The permit now also holds its own birth time, and the first start deletes it. Without birth times, only the change time applies.
+  `RejoinTest.recoveryPermitSurvivesAChangeOfPermissions` failed without that fix, and `usedRecoveryPermitIsNotRestored` covers hard links and a restore in place.
 - **Limit:** a block-level image from between the command and the first start equals the original in every bit, so nothing on the node can tell them apart.

@@ -100,6 +100,7 @@ final class ReplicaRun<C> {
             ReportSet reports = waitForReports();
             if (reports != null) {
                 isDiskCurrent = true;
+                RecoveryPermit.deletePermit(config.directory());
                 RejoinTarget target = reports.computeTarget();
                 ReplicaContext context = createContext(prepareStorage(target));
                 missingMembers = List.of();
@@ -187,7 +188,7 @@ final class ReplicaRun<C> {
             }
             if (!hasReports && missingMembers.isEmpty() && reports.isLoneSurvivor()) {
                 LOG.warn(
-                        "Group {} waits for {}, because its files were used, copied or given to chown or chmod since the forced recovery."
+                        "Group {} waits for {}, because its files were used or copied since the forced recovery."
                                 + " If those nodes are lost and this disk is current, stop the node and repeat 'cluster force-recovery'",
                         config.groupId(),
                         reports.listMissingMembers());

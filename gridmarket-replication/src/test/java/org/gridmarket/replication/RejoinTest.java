@@ -1,14 +1,16 @@
 package org.gridmarket.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.storage.RecoveryPermit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,11 +154,15 @@ class RejoinTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure("chown and chmod alter the inode change time, as a copy does")
     void recoveryPermitSurvivesAChangeOfPermissions() throws IOException {
         ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
         Path vote = cluster.getDirectory("c").resolve("current/vote");
         Object changeTime = Files.getAttribute(vote, "unix:ctime");
+        Path probe = Files.createFile(cluster.getDirectory("c").resolve("probe"));
+        Files.setLastModifiedTime(probe, FileTime.fromMillis(0));
+        assumeThat(Files.getAttribute(probe, "creationTime"))
+                .as("the platform's birth time")
+                .isNotEqualTo(FileTime.fromMillis(0));
 
         // That time has the resolution of a kernel tick.
         while (Files.getAttribute(vote, "unix:ctime").equals(changeTime)) {
@@ -164,6 +170,36 @@ class RejoinTest extends ClusterFixture {
         }
 
         assertThat(RecoveryPermit.isValid(cluster.getDirectory("c"))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usedRecoveryPermitIsNotRestored(boolean usesHardLinks) throws IOException {
+        Path survivor = cluster.getDirectory("c");
+        ReplicaDirectories.forceRecovery(survivor);
+        Path permit = survivor.resolve("recovery-permit");
+        Path vote = survivor.resolve("current/vote");
+        Path backup = survivor.resolveSibling("permit-backup");
+        FileTime voteTime = Files.getLastModifiedTime(vote);
+        if (usesHardLinks) {
+            Files.createLink(backup, permit);
+        } else {
+            Files.copy(permit, backup, StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        cluster.startNodes("c");
+        cluster.commitValues(1);
+        cluster.stopNodes("c");
+
+        if (usesHardLinks) {
+            Files.move(backup, permit);
+        } else {
+            // Like "cp -a" into the existing directory, this keeps the inodes and restores the modification times.
+            Files.write(permit, Files.readAllBytes(backup));
+            Files.setLastModifiedTime(permit, Files.getLastModifiedTime(backup));
+            Files.setLastModifiedTime(vote, voteTime);
+        }
+
+        assertThat(RecoveryPermit.isValid(survivor)).isFalse();
     }
 
     @Test
