@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import org.gridmarket.cli.cluster.DataDirectoryOption;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.server.launcher.StoredCluster;
 import org.gridmarket.shard.audit.Replay;
 import picocli.CommandLine.Command;
@@ -51,6 +52,15 @@ final class ReplayCommand implements Runnable {
                     "Rows from %s on are recomputed. Earlier rows come from the event history, because their log entries"
                             + " have expired or follow other rules.%n",
                     Instant.ofEpochMilli(summary.recomputedFromMillis()));
+        }
+        if (!summary.incompleteMarketIds().isEmpty()) {
+            output.printf(
+                    "fills.csv lacks schedule changes of markets %s that a forced recovery lost.%n",
+                    summary.incompleteMarketIds());
+        }
+        if (!summary.settlementGaps().isEmpty()) {
+            throw new InvalidInputException(
+                    "settlement.csv is written, but " + String.join("; ", summary.settlementGaps()));
         }
         if (summary.expiredBeforeMillis() > 0) {
             output.printf(

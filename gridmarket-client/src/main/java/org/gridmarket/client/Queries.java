@@ -244,8 +244,23 @@ public final class Queries {
 
     /** As {@link #getSettlement(long, long)}, for the postings made on {@code shardIds} only. */
     public CompletableFuture<Settlement> getSettlement(Set<Integer> shardIds, long fromMillis, long toMillis) {
-        ListSettlementRequest.Builder request =
-                ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis);
+        return requestSettlement(
+                shardIds,
+                ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis));
+    }
+
+    /** Reads no rows, but fails as {@link #getSettlement(long, long)} does if a shard cannot give the period's settlement. */
+    public CompletableFuture<?> checkSettlement(long fromMillis, long toMillis) {
+        ListSettlementRequest.Builder request = ListSettlementRequest.newBuilder()
+                .setFromMillis(fromMillis)
+                .setToMillis(fromMillis)
+                .setPeriodToMillis(toMillis);
+        return getRoutingTable()
+                .thenCompose(table -> requestSettlement(table.shards().keySet(), request));
+    }
+
+    private CompletableFuture<Settlement> requestSettlement(
+            Set<Integer> shardIds, ListSettlementRequest.Builder request) {
         return Futures.gather(
                         shardIds,
                         shardId -> callShard(

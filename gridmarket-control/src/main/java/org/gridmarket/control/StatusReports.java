@@ -32,7 +32,7 @@ public final class StatusReports {
     public static final String PAUSED_LEADER = "its leader is paused, and decides nothing";
 
     /** Starts a problem that is permanent, so no command waits for its end. */
-    public static final String LOST_TRADES = "settlement and replay lack trades that markets ";
+    public static final String LOST_TRADES = "replay lacks trades that markets ";
 
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
@@ -118,7 +118,12 @@ public final class StatusReports {
                 leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
         if (count == 0 && !incompleteIds.isEmpty()) {
             return LOST_TRADES + incompleteIds
-                    + " made before a lost move; only the restore of an earlier backup corrects that";
+                    + " made before a lost move"
+                    + leader.getState()
+                            .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
+                            .map(gap -> ", and " + gap)
+                            .orElse("")
+                    + "; only the restore of an earlier backup corrects that";
         }
         return count == 0 ? "" : count + " markets are reconciling their allowances";
     }

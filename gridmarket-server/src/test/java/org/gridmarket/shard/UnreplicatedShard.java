@@ -25,6 +25,7 @@ public final class UnreplicatedShard implements AutoCloseable {
     private final List<MarketMessage> sentMessages = new ArrayList<>();
     private ShardState state;
     private long index;
+    private long term = 1;
 
     public UnreplicatedShard(Path directory, ShardObserver observer) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -40,12 +41,17 @@ public final class UnreplicatedShard implements AutoCloseable {
         try {
             index++;
             EntryOutcome outcome =
-                    state.apply(index, 1, entry.setMonotonicMillis(index).build());
+                    state.apply(index, term, entry.setMonotonicMillis(index).build());
             sentMessages.addAll(outcome.messages());
             return outcome;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Makes the next entry the first after a forced recovery. */
+    public void forceRecovery() {
+        term += 1L << Integer.SIZE;
     }
 
     public MessageBatch takeMessages() {

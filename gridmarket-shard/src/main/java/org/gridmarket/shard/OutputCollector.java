@@ -99,6 +99,11 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     }
 
     @Override
+    public void onRecoveredPostings(SettlementRow row) {
+        observer.onRecoveredPostings(row);
+    }
+
+    @Override
     public void onUnbalancedSlot(String marketId, long slotStartMillis) {
         observer.onUnbalancedSlot(marketId, slotStartMillis);
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
@@ -42,6 +43,7 @@ public final class ShardLeader {
     private volatile long verifiedRoutingVersion;
 
     private volatile @Nullable RecoveryPlan recoveryPlan;
+    private volatile boolean hasUnconfirmedDeparture;
 
     /** Follows a leader's progress. It is called on the apply thread, and must not block. */
     public interface Listener {
@@ -58,6 +60,8 @@ public final class ShardLeader {
         this.term = term;
         this.refusedCommandCount = refusedCommandCount;
         this.publishedPosition = state.getHistory().getEndPosition();
+        this.hasUnconfirmedDeparture =
+                state.query(view -> view.handoff().listCopies()).stream().anyMatch(MarketCopy::getRetained);
         this.sequencer = new Sequencer(new SequencerEnvironment(), node.time(), node.scheduler());
     }
 
@@ -98,6 +102,20 @@ public final class ShardLeader {
         recoveryPlan = plan;
     }
 
+    /**
+     * Sets whether a market has left that no replica of its destination is known to have. A forced recovery may then route it back
+     * here, and clients can learn that before this node does.
+     */
+    public void setHasUnconfirmedDeparture(boolean isUnconfirmed) {
+        state.query(view -> {
+            hasUnconfirmedDeparture = isUnconfirmed;
+            if (isUnconfirmed) {
+                verifiedRoutingVersion = 0;
+            }
+            return isUnconfirmed;
+        });
+    }
+
     /** A recovered shard may have lost the move by which an older routing table assigns a market to it. */
     public long getMinRoutingVersion() {
         return Math.max(
@@ -111,6 +129,7 @@ public final class ShardLeader {
             state.query(view -> {
                 long version = node.routing().getVersion();
                 boolean lacksMarket = isRecoveryPending()
+                        || hasUnconfirmedDeparture
                         || view.handoff().lacksMovedMarket(node.routing().listMarkets(replica.getShardId()));
                 view.handoff().setLacksRoutedMarket(lacksMarket);
                 verifiedRoutingVersion = lacksMarket ? 0 : version;

@@ -31,6 +31,9 @@ public interface ShardObserver {
 
     default void onSettled(SettlementRow row) {}
 
+    /** Receives the sum of postings that the shard settles although it has lost their entries. */
+    default void onRecoveredPostings(SettlementRow row) {}
+
     default void onUnbalancedSlot(String marketId, long slotStartMillis) {}
 
     default boolean acceptsPostings() {

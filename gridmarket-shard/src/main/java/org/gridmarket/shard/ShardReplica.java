@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.control.DiskState;
-import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MemoryState;
+import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
@@ -105,11 +105,14 @@ public final class ShardReplica {
     }
 
     /** Returns the copies of markets as of the last applied entry, whether or not this replica leads. */
-    public List<MarketCopy> listMarketCopies() {
+    public NodeResponse describeMarketCopies() {
         ShardState currentState = state;
         return currentState == null
-                ? List.of()
-                : currentState.query(view -> view.handoff().listCopies());
+                ? NodeResponse.getDefaultInstance()
+                : currentState.query(view -> NodeResponse.newBuilder()
+                        .addAllMarketCopies(view.handoff().listCopies())
+                        .setLastKnownMoveId(view.handoff().getLastKnownMoveId())
+                        .build());
     }
 
     /** Sets whether this replica proposes no entries when it leads. */

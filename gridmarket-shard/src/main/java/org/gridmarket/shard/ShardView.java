@@ -35,13 +35,14 @@ public record ShardView(
         return rows;
     }
 
-    /** Returns a lower bound, from {@code fromMillis} on, for the slots of the present and future open rows. */
+    /** Returns a lower bound, from {@code fromMillis} on, for the slots of the present and future open rows, and of lost rows. */
     public long findFirstOpenSlot(long fromMillis) {
         long nowMillis = queries.getMarketMillis();
         long currentSlotMillis = nowMillis - nowMillis % queries.getParameters().getSlotMillis();
-        return listOpenSettlement(fromMillis, currentSlotMillis).stream()
+        long openMillis = listOpenSettlement(fromMillis, currentSlotMillis).stream()
                 .mapToLong(SettlementRow::slotStartMillis)
                 .min()
                 .orElse(Math.max(fromMillis, currentSlotMillis));
+        return Math.min(openMillis, handoff.getSettlementGaps().findNextGapMillis(fromMillis));
     }
 }

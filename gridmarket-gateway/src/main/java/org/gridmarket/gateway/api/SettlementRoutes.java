@@ -40,7 +40,7 @@ final class SettlementRoutes {
         boolean isCsv = Csv.isRequested(request);
         Queries queries = client.getQueries();
         // The first read checks the token and the shards while a failure can still set the status code.
-        return queries.getSettlement(fromMillis, fromMillis + 1)
+        return queries.checkSettlement(fromMillis, period.toMillis())
                 .thenCompose(checked -> planExport(queries))
                 .thenApply(plan -> {
                     long toMillis = Math.max(fromMillis + 1, Math.min(period.toMillis(), plan.horizonEndMillis()));

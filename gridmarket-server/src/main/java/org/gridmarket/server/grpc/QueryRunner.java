@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -57,6 +58,11 @@ final class QueryRunner {
     }
 
     private static <T> T runQuery(Query<T> query, Caller caller, ShardLeader leader) {
+        if (leader.isRecoveryPending()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the recovered shard does not know yet which of its markets have left")
+                    .asRuntimeException();
+        }
         leader.detectMissingMarkets();
         HandoffProgress progressBefore = leader.getState().getHandoffProgress();
         boolean hadMovingMarkets = leader.getState().hasMovingMarkets();

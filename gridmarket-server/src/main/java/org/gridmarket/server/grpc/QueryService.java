@@ -1,10 +1,12 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.ShardQueries;
@@ -177,6 +179,13 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     public void listSettlement(ListSettlementRequest request, StreamObserver<ListSettlementResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             caller.requireAllDevices();
+            long periodToMillis = Math.max(request.getToMillis(), request.getPeriodToMillis());
+            Optional<String> gap = leader.getState()
+                    .query(view ->
+                            view.handoff().getSettlementGaps().describeGap(request.getFromMillis(), periodToMillis));
+            if (gap.isPresent()) {
+                throw Status.OUT_OF_RANGE.withDescription(gap.get()).asRuntimeException();
+            }
             return readSettlement(leader, request.getFromMillis(), request.getToMillis());
         });
     }

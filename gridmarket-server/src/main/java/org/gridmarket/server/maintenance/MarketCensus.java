@@ -6,12 +6,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.protocol.control.ImportReceipt;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
+import org.gridmarket.shard.handoff.ImportReceipts;
 
 /** The markets of all shards, as their leaders listed them while the placement was that of {@code view}. */
 final class MarketCensus {
@@ -61,7 +65,10 @@ final class MarketCensus {
     }
 
     RecoveryPlan planRecovery(int shardId) {
-        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().addAllImportReceipts(listReceipts());
+        Set<String> departedIds = plan.getImportReceiptsList().stream()
+                .map(receipt -> receipt.getArrival().getMarketId())
+                .collect(Collectors.toSet());
         copiesByMarketId.asMap().forEach((marketId, copies) -> {
             ShardCopy newest = findNewest(marketId);
             long moveId = newest.copy().getMoveId();
@@ -73,8 +80,8 @@ final class MarketCensus {
             boolean hasLeft = newest.shardId() != shardId
                     && !newest.copy().getRetained()
                     && newest.copy().getSourceShardId() == shardId;
-            if (isOutdated || hasLeft) {
-                plan.putArrivalEventCounts(marketId, newest.copy().getArrivalEventCount())
+            if (isOutdated || hasLeft || departedIds.contains(marketId)) {
+                plan.putNewestCopies(marketId, newest.copy())
                         .addLostDeparturesBuilder()
                         .setId(moveId)
                         .addMarketIds(marketId)
@@ -89,6 +96,25 @@ final class MarketCensus {
                 .findAny()
                 .ifPresent(move -> plan.setAbortedMoveId(move.getId()));
         return plan.build();
+    }
+
+    private List<ImportReceipt> listReceipts() {
+        return ImportReceipts.limitSize(responsesByShardId.values().stream()
+                .flatMap(response -> response.getImportReceiptsList().stream())
+                .sorted(Comparator.comparingLong(receipt -> receipt.getArrival().getMoveId()))
+                .map(this::includeEventsOfCell)
+                .toList());
+    }
+
+    /** A move within the recovered cell leaves no receipt, so the market's events before that move may be lost as well. */
+    private ImportReceipt includeEventsOfCell(ImportReceipt receipt) {
+        ImportReceipt.Builder result = receipt.toBuilder();
+        if (!Collections.disjoint(
+                view.getReplicaNodeIds(receipt.getArrival().getSourceShardId()),
+                view.getReplicaNodeIds(receipt.getPreviousArrival().getSourceShardId()))) {
+            result.getPreviousArrivalBuilder().clearArrivalEventCount();
+        }
+        return result.build();
     }
 
     private boolean isLost(String marketId) {

@@ -113,11 +113,13 @@ public final class NodeRequests implements AutoCloseable {
                 return leader.getReplica()
                         .getLog()
                         .requestReadBarrier()
-                        .thenApplyAsync(index -> RecoveryCensus.describeMarkets(leader), executor);
+                        .thenApplyAsync(
+                                index -> RecoveryCensus.describeMarkets(leader, request.getReceiptSelection()),
+                                executor);
             }
             case LIST_COPIES_SHARD_ID ->
-                response.addAllMarketCopies(
-                        shards.requireReplica(request.getListCopiesShardId()).listMarketCopies());
+                response.mergeFrom(
+                        shards.requireReplica(request.getListCopiesShardId()).describeMarketCopies());
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
             case SET_PAUSED ->
                 control.setPaused(

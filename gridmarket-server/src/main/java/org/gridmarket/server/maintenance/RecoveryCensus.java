@@ -2,6 +2,7 @@ package org.gridmarket.server.maintenance;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.ControlProposer;
@@ -22,12 +24,15 @@ import org.gridmarket.control.MembershipChanges;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.control.ImportReceipt;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
@@ -65,9 +70,11 @@ public final class RecoveryCensus implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    static NodeResponse describeMarkets(ShardLeader leader) {
+    static NodeResponse describeMarkets(ShardLeader leader, ReceiptSelection selection) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setRecoveryPending(leader.isRecoveryPending())
+                .addAllImportReceipts(leader.getState()
+                        .query(view -> view.handoff().getReceipts().selectReceipts(selection, view.queries())))
                 .addAllMarketCopies(
                         leader.getState().query(view -> view.handoff().listCopies()));
         for (NetworkNode node : leader.getState().query(view -> view.queries().listOpenNodes())) {
@@ -88,9 +95,13 @@ public final class RecoveryCensus implements AutoCloseable {
         try {
             if (leader != null && leader.isRecoveryPending()) {
                 leader.setRecoveryPlan(planRecovery(leader));
-            } else if (leader != null && !replica.isPaused()) {
-                resolveRetainedCopies(leader);
-                repairPlacement(leader);
+            } else if (leader != null) {
+                RetainedCopyChange change = compareWithReplicas(leader);
+                leader.setHasUnconfirmedDeparture(change.getReinstatedCount() > 0);
+                if (!replica.isPaused()) {
+                    resolveRetainedCopies(leader, change);
+                    repairPlacement(leader);
+                }
             }
         } catch (ExecutionException | TimeoutException | RuntimeException exception) {
             LOGGER.warn(
@@ -102,7 +113,7 @@ public final class RecoveryCensus implements AutoCloseable {
         }
     }
 
-    /** Needs no other shard if an intact control state shows that the shard has missed no move. */
+    /** Needs no other shard if an intact control state has no later move than the shard, whose market may have passed through it. */
     private RecoveryPlan planRecovery(ShardLeader leader) throws InterruptedException, ExecutionException {
         int shardId = leader.getReplica().getShardId();
         ControlView view = proposer.readLatestView();
@@ -116,46 +127,75 @@ public final class RecoveryCensus implements AutoCloseable {
                 && view.getState().getMarketsList().stream().allMatch(market -> {
                     long moveId = market.getMove().getId();
                     return !market.getMove().getRunning()
-                            && (market.getMove().getSourceShardId() != shardId || moveId <= lastKnownMoveId)
+                            && moveId <= lastKnownMoveId
                             && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
                 });
-        return isCurrent ? RecoveryPlan.getDefaultInstance() : takeCensus().planRecovery(shardId);
+        ReceiptSelection selection =
+                leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId));
+        return isCurrent
+                ? RecoveryPlan.getDefaultInstance()
+                : takeCensus(selection).planRecovery(shardId);
     }
 
-    /** Discards the package of a market that every replica of its shard has, and reinstates a market that no shard has. */
-    private void resolveRetainedCopies(ShardLeader leader)
-            throws InterruptedException, ExecutionException, TimeoutException {
+    /**
+     * Returns the packages and receipts that no replica of the other shard can need again. As reinstated, it lists the packages of
+     * the markets that none of those replicas reports.
+     */
+    private RetainedCopyChange compareWithReplicas(ShardLeader leader) {
+        List<MarketCopy> copies =
+                leader.getState().query(shard -> shard.handoff().listCopies());
+        HandoffProgress progress = leader.getState().getHandoffProgress();
         ControlView view = proposer.getCachedView();
-        Map<Integer, List<MarketCopy>> replicaCopiesByShardId = new HashMap<>();
-        List<MarketCopy> replicated = new ArrayList<>();
-        List<MarketCopy> missing = new ArrayList<>();
-        for (MarketCopy copy : leader.getReplica().listMarketCopies()) {
+        Map<Integer, Collection<NodeResponse>> reportsByShardId = new HashMap<>();
+        IntFunction<Collection<NodeResponse>> reports =
+                shardId -> reportsByShardId.computeIfAbsent(shardId, id -> askReplicas(view, id));
+
+        RetainedCopyChange.Builder change = RetainedCopyChange.newBuilder();
+        for (MarketCopy copy : copies) {
             MarketAssignment market = Objects.requireNonNullElse(
                     view.findMarket(copy.getMarketId()), MarketAssignment.getDefaultInstance());
-            if (!copy.getRetained() || market.getMove().getRunning()) {
+            boolean isRunning = market.getMove().getRunning();
+            boolean isReleased = progress.getMoveId() == market.getMove().getId()
+                    && progress.getPhase() == HandoffProgress.Phase.RELEASED;
+            if (!copy.getRetained() || (isRunning && !isReleased)) {
                 continue;
             }
-            long replicaCount =
-                    replicaCopiesByShardId
-                            .computeIfAbsent(market.getShardId(), shardId -> listReplicaCopies(view, shardId))
-                            .stream()
-                            .filter(other -> !other.getRetained()
-                                    && other.getMarketId().equals(copy.getMarketId())
-                                    && other.getMoveId() >= copy.getMoveId())
-                            .count();
-            if (replicaCount == 0) {
-                missing.add(copy);
-            } else if (replicaCount
-                    == view.getReplicaNodeIds(market.getShardId()).size()) {
-                replicated.add(copy);
+
+            Collection<NodeResponse> destinationReports = reports.apply(market.getShardId());
+            if (destinationReports.stream().noneMatch(report -> hasArrived(copy, report))) {
+                change.addReinstated(copy);
+            } else if (!isRunning && destinationReports.stream().allMatch(report -> hasArrived(copy, report))) {
+                change.addDiscarded(copy);
             }
         }
 
-        commitChange(
-                leader,
-                RetainedCopyChange.newBuilder().addAllDiscarded(replicated).build());
-        if (!missing.isEmpty()) {
-            List<MarketCopy> lost = missing.stream()
+        for (ImportReceipt receipt :
+                leader.getState().query(shard -> shard.handoff().getReceipts().listReceipts())) {
+            MarketCopy arrival = receipt.getArrival();
+            long knownMoveId = reports.apply(arrival.getSourceShardId()).stream()
+                    .mapToLong(NodeResponse::getLastKnownMoveId)
+                    .min()
+                    .orElse(0);
+            if (knownMoveId >= arrival.getMoveId()) {
+                change.addDiscardedReceipts(arrival);
+            }
+        }
+        return change.build();
+    }
+
+    private static boolean hasArrived(MarketCopy retained, NodeResponse report) {
+        return report.getMarketCopiesList().stream()
+                .anyMatch(copy -> !copy.getRetained()
+                        && copy.getMarketId().equals(retained.getMarketId())
+                        && copy.getMoveId() >= retained.getMoveId());
+    }
+
+    /** Commits the discards of {@code change}, and reinstates those of its markets that no shard has. */
+    private void resolveRetainedCopies(ShardLeader leader, RetainedCopyChange change)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        commitChange(leader, change.toBuilder().clearReinstated().build());
+        if (change.getReinstatedCount() > 0) {
+            List<MarketCopy> lost = change.getReinstatedList().stream()
                     .filter(collectMarkets()::needsReinstatement)
                     .toList();
             commitChange(
@@ -164,8 +204,8 @@ public final class RecoveryCensus implements AutoCloseable {
         }
     }
 
-    /** Returns the copies on each replica of the shard that responds. */
-    private List<MarketCopy> listReplicaCopies(ControlView view, int shardId) {
+    /** Returns the copies on each replica of the shard. A replica that does not respond has an empty response. */
+    private Collection<NodeResponse> askReplicas(ControlView view, int shardId) {
         return Futures.gather(
                         view.getReplicaNodeIds(shardId),
                         nodeId -> sender.sendRequest(NodeRequest.newBuilder()
@@ -174,10 +214,7 @@ public final class RecoveryCensus implements AutoCloseable {
                                         .build())
                                 .exceptionally(failure -> NodeResponse.getDefaultInstance()))
                 .join()
-                .values()
-                .stream()
-                .flatMap(response -> response.getMarketCopiesList().stream())
-                .toList();
+                .values();
     }
 
     private void repairPlacement(ShardLeader leader) throws InterruptedException, ExecutionException, TimeoutException {
@@ -203,7 +240,7 @@ public final class RecoveryCensus implements AutoCloseable {
 
     /** Returns the markets of all shards, after correcting any that the control state lacks or misplaces. */
     private MarketCensus collectMarkets() throws InterruptedException, ExecutionException {
-        MarketCensus census = takeCensus();
+        MarketCensus census = takeCensus(ReceiptSelection.getDefaultInstance());
         if (census.hasPendingRecovery()) {
             throw new IllegalStateException("another shard has not begun its recovery");
         }
@@ -214,7 +251,7 @@ public final class RecoveryCensus implements AutoCloseable {
         return census;
     }
 
-    private MarketCensus takeCensus() throws InterruptedException, ExecutionException {
+    private MarketCensus takeCensus(ReceiptSelection selection) throws InterruptedException, ExecutionException {
         ControlView view = proposer.readLatestView();
         Map<Integer, NodeResponse> responses = Futures.gather(
                         view.listStartedShardIds(),
@@ -222,6 +259,7 @@ public final class RecoveryCensus implements AutoCloseable {
                                 view.getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setListMarketsShardId(shardId)
+                                        .setReceiptSelection(selection)
                                         .build()))
                 .get();
         if (!proposer.readLatestView()

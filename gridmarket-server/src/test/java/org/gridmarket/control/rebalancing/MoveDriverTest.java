@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -14,9 +15,12 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.server.launcher.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MoveDriverTest {
     @TempDir
@@ -144,6 +148,28 @@ class MoveDriverTest {
                 assertThat(cluster.getAssignment().getMove().getError()).contains("device id 'battery-1'");
                 cluster.checkOwner(1);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, true", "3, 0, true", "3, 48, true", "3, 1000, false"})
+    void aRecoveredSourceSettlesItsLostTradesOrReportsAGap(int hoursBeforeMove, int hoursAfterMove, boolean isSettled)
+            throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            List<LogEntry> survivorLog = cluster.copyFirstShardLog();
+            cluster.advanceAndRestart(Duration.ZERO);
+            cluster.advanceAndRestart(Duration.ofHours(hoursBeforeMove));
+            cluster.moveMarkets(2);
+            cluster.advanceAndRestart(Duration.ofHours(hoursAfterMove));
+
+            long missingCharges = cluster.recoverFirstShard(directory.resolve("survivor"), survivorLog);
+
+            Optional<String> gap = cluster.getState(1)
+                    .query(view -> view.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE));
+            assertThat(missingCharges == 0)
+                    .as("%d units are missing", missingCharges)
+                    .isEqualTo(isSettled);
+            assertThat(gap.isEmpty()).as("%s", gap).isEqualTo(isSettled);
         }
     }
 

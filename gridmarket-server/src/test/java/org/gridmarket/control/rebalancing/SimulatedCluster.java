@@ -27,6 +27,8 @@ import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketCopy;
+import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.DeviceStatement;
@@ -37,6 +39,7 @@ import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.server.launcher.TestClusters;
 import org.gridmarket.shard.BatchOutcome;
@@ -62,6 +65,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private final List<String> emittedEvents = new ArrayList<>();
     private final List<Long> eventTimesMillis = new ArrayList<>();
     private final List<DecodedEvent> recordedEvents = new ArrayList<>();
+    private final List<LogEntry> firstShardEntries = new ArrayList<>();
     private ControlView control;
     private long marketMillis = TestClusters.CLOCK.startMillis();
     private long millisPerCall;
@@ -142,6 +146,34 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         }
         remainingCrashPoints = -1;
         return crashed;
+    }
+
+    List<LogEntry> copyFirstShardLog() {
+        return List.copyOf(firstShardEntries);
+    }
+
+    /** Replaces shard 1 with a survivor that has only {@code entries}, and returns the charges that its settlement lacks. */
+    long recoverFirstShard(Path directory, List<LogEntry> entries) throws IOException {
+        UnreplicatedShard survivor = new UnreplicatedShard(directory, ShardObserver.NONE);
+        shards.set(0, survivor).close();
+        entries.forEach(entry -> survivor.applyEntry(entry.toBuilder()));
+
+        ReceiptSelection selection = getState(1).query(view -> view.handoff().selectLostDepartures(1));
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
+                .addAllImportReceipts(getState(2)
+                        .query(view -> view.handoff().getReceipts().selectReceipts(selection, view.queries())));
+        for (MarketCopy copy : getState(2).query(view -> view.handoff().listCopies())) {
+            plan.putNewestCopies(copy.getMarketId(), copy)
+                    .addLostDeparturesBuilder()
+                    .setId(copy.getMoveId())
+                    .addMarketIds(copy.getMarketId())
+                    .setSourceShardId(1)
+                    .setDestinationShardId(2);
+        }
+        survivor.forceRecovery();
+        applyEntry(1, LogEntry.newBuilder().setRecoveryPlan(plan));
+        survivor.restartFromSnapshot(retainedSegmentCount);
+        return chargesByShardIndex[0] - sumSettledCharges(1);
     }
 
     MarketAssignment getAssignment() {
@@ -336,7 +368,11 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private EntryOutcome applyEntry(int shardId, LogEntry.Builder entry) {
         // The second shard's clock lags by more than a slot, so each direction meets another order of closing.
         long lagMillis = shardId == 2 ? Duration.ofMinutes(40).toMillis() : 0;
-        return shards.get(shardId - 1).applyEntry(entry.setMarketMillis(marketMillis - lagMillis));
+        entry.setMarketMillis(marketMillis - lagMillis);
+        if (shardId == 1) {
+            firstShardEntries.add(entry.build());
+        }
+        return shards.get(shardId - 1).applyEntry(entry);
     }
 
     private void recordEvent(int shardId, DeviceEvent event) {

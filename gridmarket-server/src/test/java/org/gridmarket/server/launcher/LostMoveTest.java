@@ -1,12 +1,16 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,11 +26,16 @@ import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.shard.audit.Audit;
+import org.gridmarket.shard.audit.Replay;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,30 +119,174 @@ class LostMoveTest {
     }
 
     @Test
-    @ExpectedFailure("each shard settles its own postings, and the source has lost this one")
     void tradeThatWasLostWithADepartureIsSettled() throws Exception {
-        loseTradeAndDeparture(1);
+        List<SettlementRow> expectedRows = loseTradeAndDeparture(1);
 
-        assertThat(client.getQueries()
-                        .getSettlement(TestClusters.CLOCK.startMillis(), TestClusters.SCENARIO.getEndMillis())
-                        .join()
-                        .rows())
-                .anyMatch(row -> !row.money().equals(Money.ZERO));
+        assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        cluster.close();
+        Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
+        assertThat(replay.incompleteMarketIds()).containsExactly(FEEDER_ID);
+        assertThat(replay.settlementGaps()).isEmpty();
     }
 
-    private void loseTradeAndDeparture(int firstShardId) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"4", "4 2", "3 4"})
+    void settlementThatLacksATradeIsRefused(String laterShardIds) throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 6);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        placeOrder("missed");
+        for (String shardId : Splitter.on(' ').split(laterShardIds)) {
+            moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
+        }
+
+        recoverCell();
+
+        awaitRepair();
+        long startMillis = TestClusters.CLOCK.startMillis();
+        assertThatThrownBy(this::listSettlement).hasMessageContaining("is incomplete");
+        assertThatThrownBy(() ->
+                        client.getQueries().checkSettlement(0, Long.MAX_VALUE).join())
+                .hasMessageContaining("is incomplete");
+        client.getQueries().checkSettlement(0, startMillis).join();
+        client.getQueries()
+                .checkSettlement(startMillis + Duration.ofDays(2).toMillis(), Long.MAX_VALUE)
+                .join();
+        cluster.awaitHealthy();
+        cluster.close();
+        assertThat(Replay.writeResults(directory, directory.resolve("replayed")).settlementGaps())
+                .isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("no shard still has the ledger with which the market entered the recovered shard")
+    void tradeThatWasLostWithAnArrivalAndADepartureIsSettled() throws Exception {
+        loseTradeAndDeparture(6);
+
+        assertThatCode(this::listSettlement).doesNotThrowAnyException();
+    }
+
+    @Test
+    void marketThatPassedThroughTheCellWithoutAnEventLosesNothing() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 6);
+        placeOrder("before");
+        List<SettlementRow> expectedRows = listSettlement();
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        moveMarkets(List.of(FEEDER_ID), 4);
+
+        recoverCell();
+
+        awaitRepair();
+        assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        awaitCondition()
+                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus())
+                        .isEmpty());
+        placeOrder("after");
+        Set<String> streamedOrderIds = ConcurrentHashMap.newKeySet();
+        client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> streamedOrderIds.add(event.getOrderId()));
+        awaitCondition().until(() -> streamedOrderIds.containsAll(List.of("before", "after")));
+        cluster.awaitHealthy();
+        cluster.close();
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void destinationDiscardsTheReceiptOnceEveryReplicaOfTheSourceHasTheDeparture() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 1);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 4);
+        assertThat(countReceipts()).isOne();
+
+        cluster.startNode("node-1");
+
+        awaitCondition().until(() -> countReceipts() == 0);
+    }
+
+    @Test
+    void sourceReportsNoUnknownDeviceWhileNoReplicaOfTheDestinationHasTheMarket() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 4);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 1);
+        assertThat(hasMovingMarkets()).isFalse();
+
+        cluster.stopNode("node-2");
+        cluster.stopNode("node-3");
+
+        awaitCondition().until(this::hasMovingMarkets);
+    }
+
+    @Test
+    void recoveredShardAnswersNoQueryFromAnOutdatedCopy() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 1);
+        stopSurvivor();
+        moveMarkets(List.of(FEEDER_ID), 4);
+        placeOrder("after");
+        for (String nodeId : List.of("node-4", "node-5", "node-6")) {
+            cluster.stopNode(nodeId);
+        }
+
+        recoverCell();
+
+        awaitCondition()
+                .ignoreExceptions()
+                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
+                        .anyMatch(problem -> problem.startsWith("shard 1: it decides nothing")));
+        assertDeviceIsUnavailable();
+    }
+
+    private boolean hasMovingMarkets() {
+        return callFourthLeader(NodeRequest.newBuilder()
+                        .setFindDevices(DeviceSearch.newBuilder().setShardId(4).addDeviceIds("ev-1")))
+                .getUnsettled();
+    }
+
+    private int countReceipts() {
+        return callFourthLeader(NodeRequest.newBuilder()
+                        .setListMarketsShardId(4)
+                        .setReceiptSelection(ReceiptSelection.newBuilder().setSourceShardId(1)))
+                .getImportReceiptsCount();
+    }
+
+    /** Tries the replicas of shard 4 in turn, since only its leader answers. */
+    private NodeResponse callFourthLeader(NodeRequest.Builder request) {
+        Iterator<String> nodeIds = Iterators.cycle("node-4", "node-5", "node-6");
+        return awaitCondition()
+                .ignoreExceptions()
+                .until(
+                        () -> new ClusterMaintenance(client)
+                                .callNode(nodeIds.next(), request)
+                                .join(),
+                        response -> true);
+    }
+
+    private List<SettlementRow> listSettlement() {
+        return client
+                .getQueries()
+                .getSettlement(TestClusters.CLOCK.startMillis(), TestClusters.SCENARIO.getEndMillis())
+                .join()
+                .rows()
+                .stream()
+                .filter(row -> !row.money().equals(Money.ZERO))
+                .toList();
+    }
+
+    /** Returns the settlement from before the loss. */
+    private List<SettlementRow> loseTradeAndDeparture(int firstShardId) throws Exception {
         moveMarkets(List.of(FEEDER_ID), firstShardId);
         stopSurvivor();
         moveMarkets(List.of(FEEDER_ID), 1);
         placeOrder("missed");
         moveMarkets(List.of(FEEDER_ID), 4);
+        List<SettlementRow> rows = listSettlement();
         recoverCell();
 
         awaitRepair();
         awaitCondition()
                 .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
-                        .anyMatch(problem -> problem.startsWith(
-                                "shard 1: settlement and replay lack trades that markets [north-1]")));
+                        .anyMatch(
+                                problem -> problem.startsWith("shard 1: replay lacks trades that markets [north-1]")));
+        return rows;
     }
 
     @Test
@@ -178,6 +331,10 @@ class LostMoveTest {
         awaitCondition()
                 .until(() -> ClusterMonitor.listProblems(maintenance.readStatus()).stream()
                         .anyMatch(problem -> problem.startsWith("shard 4: market 'north-1' is missing")));
+        assertDeviceIsUnavailable();
+    }
+
+    private void assertDeviceIsUnavailable() {
 
         try (GridClient reader =
                 GridClient.create(ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofSeconds(5)))) {

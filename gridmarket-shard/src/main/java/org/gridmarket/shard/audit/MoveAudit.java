@@ -57,7 +57,8 @@ final class MoveAudit {
                 departuresByMoveId.put(move.getId(), step);
             }
             for (String marketId : move.getMarketIdsList()) {
-                if (!shardIdsByMarketId.remove(marketId, shardId)) {
+                boolean isArrivalLost = move.getIsRepair() && !shardIdsByMarketId.containsKey(marketId);
+                if (!shardIdsByMarketId.remove(marketId, shardId) && !isArrivalLost) {
                     reportMove(move, "takes market '" + marketId + "' from a shard that does not own it");
                 }
             }

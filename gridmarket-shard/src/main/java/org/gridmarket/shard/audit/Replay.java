@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -28,6 +29,8 @@ public final class Replay {
      *     from the event history, because their log entries have passed the retention
      * @param expiredBeforeMillis 0 if fills.csv is whole; otherwise the market time before which it lacks expired events
      * @param unreplicatedEntryCount the final entries that are on no majority of disks, and may not have been acknowledged
+     * @param incompleteMarketIds the markets of which a forced recovery has lost events, which fills.csv therefore lacks
+     * @param settlementGaps a description for each shard whose part of settlement.csv is incomplete
      */
     public record Summary(
             int shardCount,
@@ -35,7 +38,9 @@ public final class Replay {
             long fillCount,
             long recomputedFromMillis,
             long expiredBeforeMillis,
-            long unreplicatedEntryCount) {}
+            long unreplicatedEntryCount,
+            List<String> incompleteMarketIds,
+            List<String> settlementGaps) {}
 
     /** Returns the replica directories below {@code dataDirectory}, by shard id. */
     public static Map<Integer, List<ShardDirectory>> findReplicas(Path dataDirectory) {
@@ -69,7 +74,13 @@ public final class Replay {
                             .orElse(0),
                     results.stream()
                             .mapToLong(result -> result.unreplicatedEntryCount)
-                            .sum());
+                            .sum(),
+                    results.stream()
+                            .flatMap(result -> result.incompleteMarketIds.stream())
+                            .toList(),
+                    results.stream()
+                            .flatMap(result -> result.settlementGap.stream())
+                            .toList());
         }
     }
 
@@ -81,12 +92,16 @@ public final class Replay {
                     + finalView.historyPosition() + ", but a replica has later events");
         }
         result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+        result.incompleteMarketIds = finalView.handoff().listIncompleteMarketIds();
+        result.settlementGap = finalView.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE);
         return result;
     }
 
     private static final class ShardResult implements StoredShard.Visitor {
         private final FillSink sink;
         private final List<SettlementRow> rows = new ArrayList<>();
+        private List<String> incompleteMarketIds = List.of();
+        private Optional<String> settlementGap = Optional.empty();
         private long commandCount;
         private long startMillis;
         private long expiredBeforeMillis;

@@ -196,6 +196,11 @@ final class ShardAudit implements StoredShard.Visitor {
     }
 
     @Override
+    public void onRecoveredPostings(SettlementRow row) {
+        money.addOpeningBalance(row);
+    }
+
+    @Override
     public void onUnbalancedSlot(String marketId, long slotStartMillis) {
         supply.acceptUnbalancedSlot(marketId, slotStartMillis);
     }

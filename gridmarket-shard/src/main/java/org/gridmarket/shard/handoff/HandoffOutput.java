@@ -24,6 +24,9 @@ public interface HandoffOutput {
 
     void onSettled(SettlementRow row);
 
+    /** Declares the sum of postings whose entries the shard has lost. */
+    void onRecoveredPostings(SettlementRow row);
+
     /** Appends the rows settled so far, and returns the time before which the history covers the slots. */
     long flushSettlement();
 

@@ -69,7 +69,7 @@ final class MarketCopies {
         return copies;
     }
 
-    private MarketCopy.Builder describeArrival(String marketId) {
+    MarketCopy.Builder describeArrival(String marketId) {
         return arrivalsByMarketId.getOrDefault(marketId, MarketCopy.getDefaultInstance()).toBuilder()
                 .setMarketId(marketId);
     }

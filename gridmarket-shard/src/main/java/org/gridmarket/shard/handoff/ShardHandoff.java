@@ -6,15 +6,19 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.MarketImport;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.change.ChangeLedger;
+import org.gridmarket.protocol.control.ImportReceipt;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
+import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
@@ -23,6 +27,7 @@ import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.LedgerRows;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +55,8 @@ public final class ShardHandoff {
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
     private final Arrivals arrivals;
     private final MarketCopies copies;
+    private final ImportReceipts receipts;
+    private final SettlementGaps settlementGaps;
     private CopiedChains chains;
     private ByteString packageBytes;
     private long maxLostMoveId;
@@ -71,6 +78,8 @@ public final class ShardHandoff {
         chains = new CopiedChains(state.getCopiedChainsList());
         arrivals = new Arrivals(state);
         copies = new MarketCopies(state);
+        receipts = new ImportReceipts(state);
+        settlementGaps = new SettlementGaps(state);
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
         maxLostMoveId = state.getMaxLostMoveId();
@@ -94,6 +103,8 @@ public final class ShardHandoff {
                 .addAllCopiedChains(chains.listChains())
                 .addAllDepartedMarketIds(departedMarketIds)
                 .addAllIncompleteMarketIds(incompleteMarketIds)
+                .addAllImportReceipts(receipts.listReceipts())
+                .addAllSettlementGaps(settlementGaps.listGaps())
                 .setMinRoutingVersion(minRoutingVersion)
                 .setExpiredBeforeMillis(expiredBeforeMillis)
                 .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
@@ -102,6 +113,14 @@ public final class ShardHandoff {
 
     public Arrivals getArrivals() {
         return arrivals;
+    }
+
+    public ImportReceipts getReceipts() {
+        return receipts;
+    }
+
+    public SettlementGaps getSettlementGaps() {
+        return settlementGaps;
     }
 
     public HandoffProgress getProgress() {
@@ -156,27 +175,38 @@ public final class ShardHandoff {
 
     /** Settles the adjustments of the slots that have ended. Call it at the end of each entry. */
     public void settleEndedSlots() {
-        long nowMillis = markets.getQueries().getMarketMillis();
-        adjustments.settleBefore(
-                nowMillis - nowMillis % markets.getQueries().getParameters().getSlotMillis(), output);
+        adjustments.settleBefore(computeSlotStart(markets.getQueries().getMarketMillis()), output);
+    }
+
+    private long computeSlotStart(long millis) {
+        return millis - millis % markets.getQueries().getParameters().getSlotMillis();
+    }
+
+    /** Selects the receipts of the departures that this shard, whose id is {@code shardId}, has not stored. */
+    public ReceiptSelection selectLostDepartures(int shardId) {
+        return ReceiptSelection.newBuilder()
+                .setSourceShardId(shardId)
+                .setAfterMoveId(getLastKnownMoveId())
+                .setFromMillis(computeSlotStart(markets.getQueries().getMarketMillis()))
+                .build();
     }
 
     public List<MarketCopy> listCopies() {
         return copies.listCopies(markets.getQueries().listMarketIds());
     }
 
-    /** Returns the departed markets that keep trades of which this shard has lost the events and the settlement. */
+    /** Returns the departed markets that keep trades of which this shard has lost the events. */
     public List<String> listIncompleteMarketIds() {
         return List.copyOf(incompleteMarketIds);
     }
 
     /** Returns an id up to which the shard has stored or repaired its departures. */
     public long getLastKnownMoveId() {
-        return Math.max(progress.getMoveId(), maxLostMoveId);
+        return Math.max(progress.getMoveId() - (progress.getPhase() == Phase.OPEN ? 1 : 0), maxLostMoveId);
     }
 
     public long countRetainedBytes() {
-        return copies.countRetainedBytes();
+        return copies.countRetainedBytes() + receipts.countBytes();
     }
 
     /** Returns the move for which the shard is frozen, or null. */
@@ -186,9 +216,7 @@ public final class ShardHandoff {
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
     public void applyRecoveryPlan(RecoveryPlan plan) {
-        plan.getLostDeparturesList()
-                .forEach(move -> repairDeparture(move, plan.getArrivalEventCountsOrThrow(move.getMarketIds(0))));
-
+        plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan));
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
             endMove(Phase.FAILED, LOST_MOVE_ERROR);
@@ -203,25 +231,51 @@ public final class ShardHandoff {
         maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
     }
 
-    private void repairDeparture(MarketMove move, long arrivalEventCount) {
+    private void repairDeparture(MarketMove move, RecoveryPlan plan) {
         String marketId = move.getMarketIds(0);
-        boolean isHeld = markets.getQueries().listMarketIds().contains(marketId);
+        ShardQueries queries = markets.getQueries();
+        boolean isHeld = queries.listMarketIds().contains(marketId);
         if (!isHeld && move.getId() <= getLastKnownMoveId()) {
             return;
         }
 
-        MarketMove repair = move.toBuilder()
-                .setIsRepair(true)
-                .setHasLostEvents(arrivalEventCount != (isHeld ? countEvents(marketId) : 0))
-                .build();
-        if (repair.getHasLostEvents()) {
+        DepartureLoss loss = isHeld
+                ? DepartureLoss.ofHeldMarket(
+                        plan, copies.describeArrival(marketId).build(), countEvents(marketId))
+                : DepartureLoss.ofAbsentMarket(plan, marketId);
+        if (loss.hasLostEvents()) {
             incompleteMarketIds.add(marketId);
         }
+        if (loss.hasLostPostings()) {
+            // The second slot covers a destination whose clock was behind.
+            long toMillis = plan.getNewestCopiesOrThrow(marketId).getArrivalMillis()
+                    + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
+                    + 2 * queries.getParameters().getSlotMillis();
+            settlementGaps.addGap(marketId, computeSlotStart(queries.getMarketMillis()), computeSlotStart(toMillis));
+        }
+
+        MarketMove repair = move.toBuilder()
+                .setIsRepair(true)
+                .setHasLostEvents(loss.hasLostEvents())
+                .build();
         if (isHeld) {
-            removeMarkets(createMarketPackage(repair, marketId));
+            removeOutdatedCopy(createMarketPackage(repair, marketId), loss.finalRows());
         } else {
             // The market both arrived and left in the lost entries.
             output.onMove(MoveRecord.newBuilder().setMove(repair).build());
+        }
+    }
+
+    /** Settles {@code finalRows}, if they are known, instead of the copy's own rows. */
+    private void removeOutdatedCopy(HandoffPackage outdated, @Nullable List<ViewProto.SettlementRow> finalRows) {
+        removeMarkets(outdated);
+        if (finalRows != null) {
+            SettlementAdjustments difference = new SettlementAdjustments();
+            difference.addRows(finalRows);
+            difference.subtractRows(outdated.getOpenRowsList());
+            List<SettlementRow> recoveredRows = difference.listRows(0, Long.MAX_VALUE);
+            recoveredRows.forEach(output::onRecoveredPostings);
+            adjustments.addRows(encodeRows(recoveredRows));
         }
     }
 
@@ -232,6 +286,7 @@ public final class ShardHandoff {
     public void applyStep(HandoffStep step) {
         if (step.hasRetainedCopies()) {
             step.getRetainedCopies().getDiscardedList().forEach(copies::discardPackage);
+            receipts.discardReceipts(step.getRetainedCopies().getDiscardedReceiptsList());
             step.getRetainedCopies().getReinstatedList().forEach(this::reinstateMarket);
             return;
         }
@@ -320,6 +375,7 @@ public final class ShardHandoff {
                 .setSettledBeforeMillis(settledBeforeMillis)
                 .addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)))
                 .addAllOpenRows(encodeRows(queries.listLedgerRows(marketId, settledBeforeMillis, Long.MAX_VALUE)));
+        contents.addSourceArrivals(copies.describeArrival(marketId)).addOpenRowCounts(contents.getOpenRowsCount());
         contents.getRecordBuilder()
                 .setMove(move.toBuilder()
                         .clearMarketIds()
@@ -369,11 +425,29 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, contents);
+        addReceipts(contents);
         if (progress.getMoveId() <= maxLostMoveId) {
             beginImportRecovery(contents);
         }
         arrivals.completeTransfer(contents.getRecord().getMove().getMarketIdsList());
         endMove(Phase.IMPORTED, "");
+    }
+
+    private void addReceipts(HandoffPackage contents) {
+        int rowIndex = 0;
+        for (int index = 0; index < contents.getSourceArrivalsCount(); index++) {
+            MarketCopy previous = contents.getSourceArrivals(index);
+            List<ViewProto.SettlementRow> rows =
+                    contents.getOpenRowsList().subList(rowIndex, rowIndex + contents.getOpenRowCounts(index));
+            rowIndex += rows.size();
+            receipts.addReceipt(ImportReceipt.newBuilder()
+                    .setArrival(copies.describeArrival(previous.getMarketId()))
+                    .setPreviousArrival(previous)
+                    .setFromMillis(contents.getSettledBeforeMillis())
+                    .setLedgerRows(
+                            LedgerRows.newBuilder().addAllRows(rows).build().toByteString())
+                    .build());
+        }
     }
 
     /** Takes the frozen markets back, which the history records as a move from this shard to itself. */
@@ -435,6 +509,7 @@ public final class ShardHandoff {
                         .setMoveId(move.getId())
                         .setSourceShardId(move.getSourceShardId())
                         .setArrivalEventCount(countEvents(marketId))
+                        .setArrivalMillis(markets.getQueries().getMarketMillis())
                         .build()));
         changes.importRecords(contents.getChangesList());
         changes.importChangeTimes(contents.getChangeTimesList());
