@@ -1,8 +1,14 @@
-# `cluster load` skips edits of what 0.1.0 loaded (open)
+# `cluster load` skipped edits of what 0.1.0 loaded
 
-- **Found by:** An independent test of the fix of bug 8.
-- **Symptom:** After an upgrade, edited prices with an unchanged `published_at` are skipped with a warning, and the command exits with 0. So is
-  base load that 0.1.0 republished for a single market, with exit code 1. 55f484b applied both.
-- **Cause:** A change record of 0.1.0 does not show whether a load or an operator wrote it. Ignoring such records would let a load undo an operator's change.
-- **Remedy:** A later `published_at`, or `gridmarket base-load`.
-- **Test:** `loneSubjectThatAnEarlierReleaseLoadedSupersedesNoRow`, an expected failure.
+- **Found by** an independent test of the fix of bug 8.
+- **Symptom.** After an upgrade, edited prices with an unchanged `published_at` were skipped with a warning, and the command exited with 0. So was
+  a shard's only forecast, with exit code 1. 55f484b applied both.
+- **Cause.** A change record of 0.1.0 has no mark for a load, so it counted as an operator's change. Only skipped base load set the exit code.
+- **Fix.** `LegacyRecords` recognizes a load by the calls of its client: a first load opens markets, and a repeated one sends batches of base load
+  and then supply. Any file may overwrite those values. Any skipped row now gives exit code 1, also in a resumed first load.
+  An operator's batch of base load and other changes, which the first rule took for a load, is protected again.
+- **Tests.** `UpgradeTest.loadedSupplyCanBeEditedAfterAnUpgradeAndAnOperatorsCannot`, on data that 55f484b wrote, and three cases of `ChangeLedgerTest`.
+  The former expected failure used a record without a client or a response. An operator's call leaves exactly that record, so passing it would have let
+  a rerun restore an older price. It now has the fields that a load wrote.
+- **Limit.** A repeated load that sent a shard at most one forecast left the same records as the HTTP API. Its edits are refused by name.
+  A Java program whose only calls were those of a repeated load counts as one.

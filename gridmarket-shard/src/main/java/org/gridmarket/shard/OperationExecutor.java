@@ -52,7 +52,7 @@ final class OperationExecutor {
         }
         ChangeRecord executed = batch.hasTicket() ? changes.findRecord(batch.getTicket()) : null;
         if (executed != null) {
-            return parseResponse(executed);
+            return ChangeLedger.parseResponse(executed);
         }
         ChangeRecord.Builder record = ChangeRecord.newBuilder().setTicket(batch.getTicket());
         ApplyOperationsResponse response = applyOperations(batch, record);
@@ -108,15 +108,6 @@ final class OperationExecutor {
             handoff.applyStep(step);
         } else {
             handoff.skipStep(step);
-        }
-    }
-
-    private static ApplyOperationsResponse parseResponse(ChangeRecord record) {
-        try {
-            return ApplyOperationsResponse.parseFrom(record.getResponse());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException(
-                    "the recorded response of change " + record.getTicket().getId() + " is malformed", exception);
         }
     }
 }

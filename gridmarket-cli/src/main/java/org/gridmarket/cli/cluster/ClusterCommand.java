@@ -243,17 +243,19 @@ public final class ClusterCommand {
             ClusterFile clusterFile = cluster.readClusterFile();
             ScenarioLoader loader = new ScenarioLoader(Scenario.open(scenarioDirectory));
             try (GridClient client = GridClient.create(clusterFile)) {
-                if (!loader.loadInto(client, new ClusterMonitor(client, () -> {}))) {
-                    if (!loader.publishForecasts(client)) {
-                        output.println(
-                                "The half hours of base_load.csv that the warnings name were not published, because they have been changed since."
-                                        + " Set them with 'gridmarket base-load', or remove them from the file.");
-                        return false;
-                    }
+                boolean wasLoaded = !loader.loadInto(client, new ClusterMonitor(client, () -> {}));
+                if (wasLoaded && loader.publishForecasts(client)) {
                     output.println(
-                            "The cluster already has this network and its devices. Published base_load.csv and supply.csv over its values,"
-                                    + " except any that a warning names; limits, margins and parameters are unchanged.");
+                            "The cluster already has this network and its devices. Published base_load.csv and supply.csv over its values;"
+                                    + " limits, margins and parameters are unchanged.");
                 }
+            }
+            if (loader.hasOmissions()) {
+                output.println(
+                        "The rows that the warnings name were not applied, because their values have been changed since."
+                                + " All other rows were. Set those values with 'gridmarket base-load', 'supply', 'limit' or 'margin',"
+                                + " or remove the rows.");
+                return false;
             }
             printReadiness(output, clusterFile);
             return true;

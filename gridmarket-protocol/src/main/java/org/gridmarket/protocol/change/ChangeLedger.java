@@ -1,5 +1,6 @@
 package org.gridmarket.protocol.change;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
@@ -47,24 +49,21 @@ public final class ChangeLedger {
         evicted = state.hasEvicted() ? state.getEvicted() : null;
         lastIssuedOrder = state.getLastIssuedOrder();
         changeTimes.addTimes(state.getChangeTimesList());
-        state.getRecordsList().forEach(state.getIncludesChangeTimes() ? this::appendRecord : this::addLegacyRecord);
+        if (state.getIncludesChangeTimes()) {
+            state.getRecordsList().forEach(this::appendRecord);
+        } else {
+            LegacyRecords.convertRecords(state.getRecordsList()).forEach(this::addRecord);
+        }
     }
 
-    /**
-     * In a record of 0.1.0 a limit has no direction, and a load has no mark. The HTTP API sends one operation at a time, so base load
-     * beside other subjects counts as a load's, which the next file may overwrite.
-     */
-    private void addLegacyRecord(ChangeRecord record) {
-        ChangeRecord.Builder converted = record.toBuilder().clearSubjects();
-        for (ChangeSubject subject : record.getSubjectsList()) {
-            if (subject.getKind() == ChangeSubject.Kind.LIMIT) {
-                converted.addSubjects(subject.toBuilder().setKind(ChangeSubject.Kind.EXPORT_LIMIT));
-            }
-            if (subject.getKind() != ChangeSubject.Kind.BASE_LOAD || record.getSubjectsCount() == 1) {
-                converted.addSubjects(subject);
-            }
+    /** Returns the default instance for a record of the control shard, and for one that a move has copied. */
+    public static ApplyOperationsResponse parseResponse(ChangeRecord record) {
+        try {
+            return ApplyOperationsResponse.parseFrom(record.getResponse());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException(
+                    "the recorded response of change " + record.getTicket().getId() + " is malformed", exception);
         }
-        addRecord(converted.build());
     }
 
     public ChangeLedgerState captureState() {

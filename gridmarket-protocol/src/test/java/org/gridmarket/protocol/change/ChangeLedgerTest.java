@@ -5,7 +5,7 @@ import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
 
 import java.util.List;
 import java.util.Set;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
@@ -13,6 +13,12 @@ import org.gridmarket.protocol.v1.ChangeTicket;
 import org.junit.jupiter.api.Test;
 
 class ChangeLedgerTest {
+    private static final long LOADER_ID = 7;
+    private static final long OPERATOR_ID = 8;
+    private static final ChangeSubject SUPPLY = ChangeSubjects.createSubject(ChangeSubject.Kind.SUPPLY, "g");
+    private static final ChangeSubject FIRST_FORECAST = ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "f");
+    private static final ChangeSubject SECOND_FORECAST =
+            ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "g");
 
     private final ChangeLedger ledger = new ChangeLedger(ChangeLedgerState.getDefaultInstance(), 200);
 
@@ -128,37 +134,54 @@ class ChangeLedgerTest {
     }
 
     @Test
-    @ExpectedFailure("a record of 0.1.0 with one subject does not show whether a load or an operator wrote it")
     void loneSubjectThatAnEarlierReleaseLoadedSupersedesNoRow() {
-        List<ChangeSubject> loaded = List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.SUPPLY, "f"));
-        execute(createTicket(1, 1000), loaded);
-
-        ChangeLedger upgraded = new ChangeLedger(
-                ledger.captureState().toBuilder()
-                        .clearIncludesChangeTimes()
-                        .clearChangeTimes()
-                        .build(),
-                200);
-
-        assertThat(upgraded.listChangedParts(createRowTicket(2, 0), loaded)).isEmpty();
+        assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 3, SUPPLY)))
+                .isEmpty();
+        assertThat(listProtectedSubjects(
+                        createLegacyRecord(LOADER_ID, 1, 3, FIRST_FORECAST),
+                        createLegacyRecord(LOADER_ID, 2, 1, SUPPLY)))
+                .isEmpty();
     }
 
     @Test
     void baseLoadThatAnEarlierReleaseLoadedSupersedesNoRow() {
-        ChangeSubject loaded = ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "f");
-        ChangeSubject corrected = ChangeSubjects.createSubject(ChangeSubject.Kind.BASE_LOAD, "g");
-        execute(createTicket(1, 1000), List.of(loaded, corrected));
-        execute(createTicket(2, 2000), List.of(corrected));
+        assertThat(listProtectedSubjects(
+                        createLegacyRecord(LOADER_ID, 1, 2, FIRST_FORECAST, SECOND_FORECAST),
+                        createLegacyRecord(LOADER_ID, 2, 1, SUPPLY),
+                        createLegacyRecord(OPERATOR_ID, 3, 1, SECOND_FORECAST)))
+                .containsExactly(SECOND_FORECAST);
+    }
 
-        ChangeLedger upgraded = new ChangeLedger(
-                ledger.captureState().toBuilder()
-                        .clearIncludesChangeTimes()
-                        .clearChangeTimes()
-                        .build(),
-                200);
+    @Test
+    void operatorChangesOfAnEarlierReleaseSupersedeRows() {
+        assertThat(listProtectedSubjects(createLegacyRecord(OPERATOR_ID, 1, 1, SUPPLY)))
+                .containsExactly(SUPPLY);
+        assertThat(listProtectedSubjects(createLegacyRecord(OPERATOR_ID, 1, 2, FIRST_FORECAST, SUPPLY)))
+                .containsExactly(FIRST_FORECAST, SUPPLY);
+        assertThat(listProtectedSubjects(createLegacyRecord(0, 1, 2, FIRST_FORECAST, SECOND_FORECAST)))
+                .containsExactly(FIRST_FORECAST, SECOND_FORECAST);
+    }
 
-        assertThat(upgraded.listChangedParts(createRowTicket(3, 0), List.of(loaded, corrected)))
-                .containsExactly(corrected);
+    private static List<ChangeSubject> listProtectedSubjects(ChangeRecord... legacyRecords) {
+        ChangeLedgerState state = ChangeLedgerState.newBuilder()
+                .addAllRecords(List.of(legacyRecords))
+                .build();
+        return new ChangeLedger(state, 200)
+                .listChangedParts(createRowTicket(10, 0), List.of(FIRST_FORECAST, SECOND_FORECAST, SUPPLY));
+    }
+
+    private static ChangeRecord createLegacyRecord(
+            long clientId, long order, int appliedCount, ChangeSubject... subjects) {
+        return ChangeRecord.newBuilder()
+                .setTicket(createTicket(order, 1000 * order).toBuilder()
+                        .setClientId(clientId)
+                        .setClientStartNanos(order))
+                .addAllSubjects(List.of(subjects))
+                .setResponse(ApplyOperationsResponse.newBuilder()
+                        .setAppliedCount(appliedCount)
+                        .build()
+                        .toByteString())
+                .build();
     }
 
     @Test

@@ -50,6 +50,7 @@ public final class ScenarioLoader {
     private long scenarioHash;
 
     private long minPowerHash;
+    private int omissionCount;
 
     /** Reads all devices, so that bad input fails before any cluster changes. */
     public ScenarioLoader(Scenario scenario) {
@@ -74,6 +75,9 @@ public final class ScenarioLoader {
         Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
+            if (!load.hasMinPowerHash()) {
+                checkMinPowers(client);
+            }
             scenario.getNetwork().getNodes().forEach(node -> checkMargin(client, node.id()));
             return false;
         }
@@ -112,23 +116,28 @@ public final class ScenarioLoader {
         return true;
     }
 
-    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. Returns whether it published all base load. */
+    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. Returns whether there was no such value. */
     public boolean publishForecasts(GridClient client) {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         // Supply opens slots, so their base load must be in place first.
-        boolean isComplete = publishBaseLoad(client, nowMillis);
+        publishBaseLoad(client, nowMillis);
         publishSupply(client, nowMillis);
-        return isComplete;
+        return !hasOmissions();
+    }
+
+    /** Returns whether this loader has skipped a row, with a warning, because its value has been changed since. */
+    public boolean hasOmissions() {
+        return omissionCount > 0;
     }
 
     /** The rows have no time of their own. They take that of the first supply publication when their content is first loaded. */
-    private boolean publishBaseLoad(GridClient client, long nowMillis) {
+    private void publishBaseLoad(GridClient client, long nowMillis) {
         Iterable<Operation.SetBaseLoad> forecasts = FluentIterable.from(
                         scenario.getNetwork().getNodes())
                 .transform(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
                 .filter(forecast -> !forecast.loads().isEmpty());
         if (Iterables.isEmpty(forecasts)) {
-            return true;
+            return;
         }
         BaseLoadFile file = BaseLoadFile.newBuilder()
                 .setContentHash(Streams.stream(forecasts)
@@ -141,7 +150,7 @@ public final class ScenarioLoader {
                 .build();
         long timeMillis = Futures.await(client.callAnyNode(ControlGrpc.getRegisterBaseLoadFileMethod(), file))
                 .getTimeMillis();
-        return applyRows(client, forecasts, forecast -> timeMillis);
+        applyRows(client, forecasts, forecast -> timeMillis);
     }
 
     private static long hashForecast(Operation.SetBaseLoad forecast) {
@@ -158,12 +167,11 @@ public final class ScenarioLoader {
         applyRows(client, publications, createTimetable(nowMillis)::findTimeMillis);
     }
 
-    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. Returns whether there was none. */
-    private static boolean applyRows(
+    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. */
+    private void applyRows(
             GridClient client,
             Iterable<? extends Operation.OnMarket> operations,
             ToLongFunction<Operation.OnMarket> timeFunction) {
-        boolean isComplete = true;
         for (List<? extends Operation.OnMarket> batch : Iterables.partition(operations, MAX_CONCURRENT_CALLS)) {
             List<CompletableFuture<List<Operation.OnMarket>>> calls = batch.stream()
                     .map(operation -> client.getOperations().applyFromTimetable(operation, timeFunction))
@@ -171,10 +179,26 @@ public final class ScenarioLoader {
             for (CompletableFuture<List<Operation.OnMarket>> call : calls) {
                 List<Operation.OnMarket> omitted = Futures.await(call);
                 omitted.stream().map(Timetable::describeOmission).forEach(LOGGER::warn);
-                isComplete &= omitted.isEmpty();
+                omissionCount += omitted.size();
             }
         }
-        return isComplete;
+    }
+
+    /** Rejects a minimum power that differs from the enrolled device's. A load by an earlier release recorded no hash of them. */
+    private void checkMinPowers(GridClient client) {
+        Map<String, Long> minWattsByDeviceId = new HashMap<>();
+        for (String feederId : deviceCountsByFeederId.keySet()) {
+            Futures.await(client.getQueries().listDevices(feederId)).stream()
+                    .filter(device -> device.minPowerWatts() > 0)
+                    .forEach(device -> minWattsByDeviceId.put(device.id(), device.minPowerWatts()));
+        }
+        scenario.forEachDevice(device -> {
+            long clusterWatts = minWattsByDeviceId.getOrDefault(device.id(), 0L);
+            if (device.minPowerWatts() != clusterWatts) {
+                throw new InvalidInputException("devices.csv: min_power_kw of device '" + device.id() + "' is "
+                        + device.minPowerWatts() + " W, but the cluster has enrolled it with " + clusterWatts + " W");
+            }
+        });
     }
 
     /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */

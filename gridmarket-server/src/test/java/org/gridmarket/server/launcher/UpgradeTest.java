@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
@@ -146,7 +149,6 @@ class UpgradeTest {
     }
 
     @Test
-    @ExpectedFailure("a load by 0.1.0 has no min_power_hash to compare with")
     void changedMinimumPowerIsRefusedAfterAnUpgrade() throws Exception {
         extractFixture(ARCHIVE_NAMES.get(0));
         LocalClusterOptions options = TestClusters.createOptions(directory.resolve("paused"));
@@ -156,6 +158,27 @@ class UpgradeTest {
 
             assertThatThrownBy(() -> loader.loadInto(client, new ClusterMonitor(client, () -> {})))
                     .hasMessageContaining("min_power_kw");
+        }
+    }
+
+    /** The fixture's load published the slots before 04:00 on 17 January, and an operator those from then on. */
+    @Test
+    void loadedSupplyCanBeEditedAfterAnUpgradeAndAnOperatorsCannot() throws Exception {
+        extractFixture(ARCHIVE_NAMES.get(1));
+        List<Tranche> tranches = List.of(new Tranche(50_000, 10_000));
+        SlotSupply loadedSlot =
+                new SlotSupply(Instant.parse("2030-01-17T03:30:00Z").toEpochMilli(), tranches);
+        SlotSupply operatorSlot =
+                new SlotSupply(Instant.parse("2030-01-18T04:00:00Z").toEpochMilli(), tranches);
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            List<Operation.OnMarket> omitted = client.getOperations()
+                    .applyFromTimetable(
+                            new Operation.PublishSupply("gsp", List.of(loadedSlot, operatorSlot)),
+                            rows -> Instant.parse("2030-01-15T17:00:00Z").toEpochMilli())
+                    .join();
+
+            assertThat(omitted).containsExactly(new Operation.PublishSupply("gsp", List.of(operatorSlot)));
         }
     }
 
