@@ -9,6 +9,8 @@
 - **Tests.** `TokenReachTest` has a case for each, which fails without its fix, and an expected failure for what is open.
 - **Cost.** A lone node answers `/metrics`, the dashboard and everything else but `cluster status` with 503. A stored prefix such as `ev`
   no longer covers `ev1`; such a fleet needs ids with a separator, or one prefix for each first word.
+- **The reply.** A revocation reported plain success whichever nodes had it. It now lists those that did not report its version, and the
+  CLI exits with 1. `TokenReachTest.revocationListsTheNodesThatHaveNotConfirmedIt` fails without that.
 - **Open.** Two or more nodes that are cut off together confirm each other, and accept a token that was revoked meanwhile. Refusing would
   stop a cut-off cell's trading, which the brief requires, since such a cell cannot tell a partition from a failed control shard. Its nodes receive
   the same messages in both cases, so no rule can serve one and refuse the other. Refusing only operator tokens would block deratings in that cell.

@@ -1,12 +1,16 @@
 package org.gridmarket.control;
 
+import com.google.common.collect.Maps;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.gridmarket.client.Futures;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.NodeStatus;
 
 /** Reads and changes the control state from any node, through the control shard's leader. Its methods block. */
 public final class ControlProposer {
@@ -52,7 +56,8 @@ public final class ControlProposer {
         return view;
     }
 
-    private ControlView commitChanges(Function<ControlView, ControlChange> planner) throws InterruptedException {
+    /** Like {@link #updateState}, but leaves the announcement to the caller. */
+    ControlView commitChanges(Function<ControlView, ControlChange> planner) throws InterruptedException {
         ControlView view = readLatestView();
         for (ControlChange change = planner.apply(view);
                 !change.equals(ControlChanges.NONE);
@@ -76,12 +81,15 @@ public final class ControlProposer {
         }
     }
 
-    /** Completes when each node has the version of {@code view}, or has timed out. */
-    private CompletableFuture<Void> announceVersion(ControlView view) {
-        CompletableFuture<?>[] responses = view.getNodeIds().stream()
-                .map(nodeId -> peers.requestStatus(nodeId, view.getVersion(), PROPAGATION_WAIT))
-                .toArray(CompletableFuture[]::new);
+    /** Completes when each node has the version of {@code view} or has timed out, with the ids of those that have timed out. */
+    CompletableFuture<List<String>> announceVersion(ControlView view) {
         // An unreachable node fetches the change when it returns.
-        return CompletableFuture.allOf(responses).exceptionally(failure -> null);
+        return Futures.gather(
+                        view.getNodeIds(),
+                        nodeId -> peers.requestStatus(nodeId, view.getVersion(), PROPAGATION_WAIT)
+                                .exceptionally(failure -> NodeStatus.getDefaultInstance()))
+                .thenApply(statuses -> List.copyOf(
+                        Maps.filterValues(statuses, status -> status.getControlVersion() < view.getVersion())
+                                .keySet()));
     }
 }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
@@ -151,7 +150,8 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             boolean isRepeatable = !seed.isEmpty();
             String secret = isRepeatable ? Tokens.deriveSecret(seed) : Tokens.generateSecret();
             Token token = Tokens.createToken(scope, secret);
-            ControlView latest = changeToken(scope.getName(), view -> ControlChanges.createToken(view, token));
+            ControlView latest = changes.commitChange(
+                    listTokenSubjects(scope.getName()), view -> ControlChanges.createToken(view, token));
             if (!isRepeatable && !Objects.equals(token, latest.findToken(scope.getName()))) {
                 throw new InvalidInputException("token '" + scope.getName()
                         + "' was created by an attempt whose answer was lost; revoke it, and create it again");
@@ -163,17 +163,19 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void revokeToken(RevokeTokenRequest request, StreamObserver<ChangeResponse> observer) {
         String name = request.getName();
-        runOperatorCall(
-                observer,
-                markets -> toResponse(changeToken(name, view -> {
-                    Statuses.requireFound(view.findToken(name), "token '" + name + "'");
-                    return ControlChanges.revokeToken(view, name);
-                })));
+        runOperatorCall(observer, markets -> {
+            ControlView revoked = changes.commitWithoutAnnouncement(listTokenSubjects(name), view -> {
+                Statuses.requireFound(view.findToken(name), "token '" + name + "'");
+                return ControlChanges.revokeToken(view, name);
+            });
+            return toResponse(revoked).toBuilder()
+                    .addAllUnconfirmedNodeIds(proposer.announceVersion(revoked).join())
+                    .build();
+        });
     }
 
-    private ControlView changeToken(String name, Function<ControlView, ControlChange> planner)
-            throws InterruptedException {
-        return changes.commitChange(List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.TOKEN, name)), planner);
+    private static List<ChangeSubject> listTokenSubjects(String name) {
+        return List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.TOKEN, name));
     }
 
     @Override

@@ -62,6 +62,13 @@ public final class OperatorChanges {
     /** Commits the change of the current gRPC call, or throws {@code FAILED_PRECONDITION} if it is superseded. */
     public ControlView commitChange(List<ChangeSubject> subjects, Function<ControlView, ControlChange> planner)
             throws InterruptedException {
+        ControlView view = commitWithoutAnnouncement(subjects, planner);
+        proposer.announceVersion(view).join();
+        return view;
+    }
+
+    ControlView commitWithoutAnnouncement(List<ChangeSubject> subjects, Function<ControlView, ControlChange> planner)
+            throws InterruptedException {
         ChangeTicket ticket = ChangeTickets.findCurrent();
         boolean isStartUnknown = ticket == null && ChangeTickets.isCallDelayed();
         if (ticket == null) {
@@ -74,7 +81,7 @@ public final class OperatorChanges {
                 .addAllSubjects(subjects)
                 .build();
         try {
-            return proposer.updateState(view -> planChange(view, record, planner));
+            return proposer.commitChanges(view -> planChange(view, record, planner));
         } catch (StatusRuntimeException exception) {
             if (isStartUnknown && exception.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
                 throw Status.ABORTED

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,14 +48,20 @@ public final class TokenCommand {
         }
     }
 
-    @Command(name = "revoke", description = "Revokes a token.")
+    @Command(name = "revoke", description = "Revokes a token. Exits with 1 if a node has not confirmed that.")
     static final class Revoke extends ApiCommand {
         @Parameters(paramLabel = "NAME", description = "The token's name.")
         private String name;
 
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(api.call("DELETE", ApiClient.formatPath("tokens", name), null));
+            JsonNode response = api.call("DELETE", ApiClient.formatPath("tokens", name), null);
+            JsonNode unconfirmedIds = response.path("unconfirmedNodeIds");
+            if (!unconfirmedIds.isEmpty()) {
+                printWarning("token '" + name + "' is revoked, but nodes " + unconfirmedIds
+                        + " have not confirmed that, and may accept it until they reconnect");
+            }
+            return printResponse(response) && unconfirmedIds.isEmpty();
         }
     }
 }

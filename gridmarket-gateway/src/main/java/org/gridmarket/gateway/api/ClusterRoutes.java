@@ -116,6 +116,7 @@ final class ClusterRoutes {
                 .setName(request.getPathId("name"))
                 .build();
         return client.callAnyNode(ControlGrpc.getRevokeTokenMethod(), revocation)
-                .thenApply(change -> Response.EMPTY_OBJECT);
+                .thenApply(change ->
+                        Response.json(Map.of("unconfirmedNodeIds", List.copyOf(change.getUnconfirmedNodeIdsList()))));
     }
 }

@@ -440,9 +440,14 @@ paths:
       summary: Revokes a token.
       responses:
         "200":
-          description: Success.
+          description: The revocation is committed.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+            application/json:
+              schema:
+                type: object
+                required: [unconfirmedNodeIds]
+                properties:
+                  unconfirmedNodeIds: {type: array, items: {type: string}, description: "The nodes that may still accept the token."}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:

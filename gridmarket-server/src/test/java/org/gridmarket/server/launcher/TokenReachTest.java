@@ -142,6 +142,27 @@ class TokenReachTest {
     }
 
     @Test
+    void revocationListsTheNodesThatHaveNotConfirmedIt() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            createSecret(operator);
+            cluster.stopNode("node-3");
+
+            HttpResponse<String> response = http.send(
+                    createRequest(
+                                    cluster,
+                                    0,
+                                    "/v1/tokens/" + TOKEN_NAME,
+                                    cluster.getClusterFile().operatorToken())
+                            .DELETE()
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+
+            assertThat(response.body()).isEqualToIgnoringWhitespace("{\"unconfirmedNodeIds\": [\"node-3\"]}");
+        }
+    }
+
+    @Test
     @ExpectedFailure("a cell without the control shard keeps its tokens, so that it can trade")
     void cellThatMissedARevocationRefusesTheToken() throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
@@ -179,13 +200,15 @@ class TokenReachTest {
 
     private int fetchStatus(LocalCluster cluster, int nodeIndex, String path, String secret)
             throws IOException, InterruptedException {
-        URI uri = URI.create(cluster.getClusterFile().nodes().get(nodeIndex).httpUrl() + path);
         return http.send(
-                        HttpRequest.newBuilder(uri)
-                                .header("Authorization", "Bearer " + secret)
-                                .build(),
-                        HttpResponse.BodyHandlers.discarding())
+                        createRequest(cluster, nodeIndex, path, secret).build(), HttpResponse.BodyHandlers.discarding())
                 .statusCode();
+    }
+
+    private static HttpRequest.Builder createRequest(LocalCluster cluster, int nodeIndex, String path, String secret) {
+        return HttpRequest.newBuilder(URI.create(
+                        cluster.getClusterFile().nodes().get(nodeIndex).httpUrl() + path))
+                .header("Authorization", "Bearer " + secret);
     }
 
     private static ConditionFactory awaitCondition() {
