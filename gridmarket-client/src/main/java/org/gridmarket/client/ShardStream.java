@@ -225,6 +225,14 @@ final class ShardStream {
             leader.reportFailure(source.getAddress());
             disconnect();
             flush();
+        } else if (status.getCode() == Status.Code.PERMISSION_DENIED && hasCommands()) {
+            // A read-only token may still subscribe.
+            PendingCommand.failAll(connections, removeAll(), ClientException.of(status));
+        } else if (subscription != null && !overloaded && status.getCode() != Status.Code.UNAUTHENTICATED) {
+            // The commands go on in the next call. If they caused the status, that call gets it too.
+            Subscription refused = subscription;
+            connections.runCallback(() -> refused.fail(ClientException.of(status)));
+            disconnect();
         } else {
             fail(ClientException.of(status));
         }

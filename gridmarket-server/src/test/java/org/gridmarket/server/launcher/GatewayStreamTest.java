@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.ManagedChannel;
@@ -17,6 +18,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
@@ -37,6 +42,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses the gateway as a client in another language would: with the generated stub alone. */
 @Timeout(120)
@@ -141,6 +148,45 @@ class GatewayStreamTest {
             good.send(createBatch(createCancel("c-north", 1)).addFeederIds("north-1"));
             await().until(() ->
                     good.events.equals(List.of("c-north 1")) && good.quotedMarketIds.equals(Set.of("north-1")));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"start-1.3-2.3-3.3", "start-1.zzzzzzzzzzzz-2.zzzzzzzzzzzz-3.zzzzzzzzzzzz"})
+    void refusedCursorFailsNoCommandOfItsToken(String cursor) {
+        String name = "cursor" + cursor.length();
+        try (GridClient direct =
+                GridClient.create(ClientOptions.of(cluster.getClusterFile()).withPath(ClientOptions.Path.DIRECT))) {
+            GridClient client = direct.withToken(enrolAggregator(name));
+            client.getQueries().getRoutingTable().join();
+            CompletableFuture<CommandResult> result = new CompletableFuture<>();
+
+            EventSubscription events =
+                    client.subscribeEvents(EventSelection.fromCursor(cursor), (shardId, event) -> {});
+            client.send(createCancel(name + "-north", 1), "north-1", result::complete);
+
+            TestClusters.assertDecided(result.join());
+            assertThatThrownBy(events.getCompletion()::join).hasMessageContaining("from position");
+        }
+    }
+
+    @Test
+    void deniedCommandDoesNotEndTheSubscriptionOfItsToken() {
+        enrolAggregator("denied");
+        try (GridClient direct =
+                GridClient.create(ClientOptions.of(cluster.getClusterFile()).withPath(ClientOptions.Path.DIRECT))) {
+            GridClient reader = direct.withToken(
+                    createToken(TokenScope.newBuilder().setName("viewer").setRole(TokenScope.Role.READ_ONLY)));
+            Set<String> deviceIds = ConcurrentHashMap.newKeySet();
+            reader.subscribeEvents(EventSelection.FROM_NOW, (shardId, event) -> deviceIds.add(event.getDeviceId()))
+                    .awaitStart()
+                    .join();
+
+            assertThat(reader.submit(createCancel("denied-north", 1)).join()).isInstanceOf(CommandResult.Failed.class);
+            TestClusters.assertDecided(
+                    operator.submit(createCancel("denied-north", 1)).join());
+
+            await().until(() -> deviceIds.contains("denied-north"));
         }
     }
 
