@@ -32,6 +32,7 @@ public final class ControlCache implements AutoCloseable {
     private final ControlView seedView;
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private volatile Content content;
+    private volatile @Nullable ControlView viewBeforeRecovery;
     private volatile boolean populated;
     private volatile long confirmationNanos = System.nanoTime() - CONFIRMATION_VALIDITY.toNanos();
 
@@ -56,6 +57,12 @@ public final class ControlCache implements AutoCloseable {
 
     public ControlView getView() {
         return content.view();
+    }
+
+    /** Returns the view that a forced recovery of the control shard has replaced since this node started. */
+    @Nullable
+    ControlView findViewBeforeRecovery() {
+        return viewBeforeRecovery;
     }
 
     /** Returns the member from the view or else from the node's bundle, which may be newer than its disk. */
@@ -94,6 +101,9 @@ public final class ControlCache implements AutoCloseable {
         List<ControlChange> changes = new ArrayList<>(content.recentChanges());
         if (update.getState().getVersion() > view.getVersion()) {
             view = new ControlView(update.getState());
+            if (populated && view.getRecoveryCount() > getView().getRecoveryCount()) {
+                viewBeforeRecovery = getView();
+            }
             changes.clear();
         }
         for (ControlChange change : update.getChangesList()) {

@@ -20,12 +20,12 @@ import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.DiskSpace;
-import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -52,6 +52,7 @@ public final class ControlPlane implements AutoCloseable {
     private final FailureDetector failureDetector = new FailureDetector();
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
+    private final MemoryAdmission memoryAdmission = new MemoryAdmission(this::fetchStatus);
     private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
 
@@ -148,15 +149,16 @@ public final class ControlPlane implements AutoCloseable {
 
     /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} and leave room for orders. It blocks. */
     public void checkMemory(List<String> nodeIds, long addedBytes) {
-        for (String id : nodeIds) {
-            NodeStatus status = peers.fetchStatus(id);
-            MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
-            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > memory.getEnrolmentLimitBytes()) {
-                throw new InvalidInputException(id + " has no memory for " + (addedBytes >> 10)
-                        + " KiB more: its markets take " + (memory.usedBytes() >> 20) + " of "
-                        + (memory.getEnrolmentLimitBytes() >> 20) + " MiB");
-            }
-        }
+        memoryAdmission.checkMemory(nodeIds, addedBytes);
+    }
+
+    /** See {@link MemoryAdmission#admitMove}. It blocks. */
+    public void admitMove(MarketMove move, long marketBytes, List<MarketMove> runningMoves) throws IOException {
+        memoryAdmission.admitMove(move, marketBytes, runningMoves, getView()::getReplicaNodeIds);
+    }
+
+    private NodeStatus fetchStatus(String peerId) {
+        return peers.fetchStatus(peerId);
     }
 
     private CompletableFuture<NodeStatus> requestStatus(Member member) {
@@ -177,6 +179,7 @@ public final class ControlPlane implements AutoCloseable {
                 .setMemoryUsedBytes(shardHost.getMarketMemory().usedBytes())
                 .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
                 .setMemoryState(shardHost.getMarketMemory().getState())
+                .putAllReservedMoveBytes(memoryAdmission.getReservations())
                 .putAllParameterHashes(listLeaders().stream()
                         .collect(Collectors.toMap(
                                 leader -> leader.getReplica().getShardId(),
@@ -211,6 +214,7 @@ public final class ControlPlane implements AutoCloseable {
 
     private void reconcileMembership() throws InterruptedException {
         Thread.sleep(RECONCILE_INTERVAL_MILLIS);
+        restoreLostMembership();
         Map<Integer, ReplicatedLog<?>> logs = getLocalLogs();
 
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
@@ -218,6 +222,14 @@ public final class ControlPlane implements AutoCloseable {
         }
         replaceDeadNodes(logs);
         completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
+    }
+
+    private void restoreLostMembership() throws InterruptedException {
+        ControlView lostView = cache.findViewBeforeRecovery();
+        if (lostView != null
+                && !MembershipChanges.restoreMembership(getView(), lostView).equals(ControlChanges.NONE)) {
+            createProposer().updateState(view -> MembershipChanges.restoreMembership(view, lostView));
+        }
     }
 
     private void completeUpgradeIfReady(@Nullable ReplicatedLog<?> controlLog) throws InterruptedException {

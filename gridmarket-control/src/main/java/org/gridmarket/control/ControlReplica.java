@@ -90,8 +90,10 @@ final class ControlReplica {
             long firstVersion =
                     initialState.getVersion() + ((long) ReplicaDirectories.countRecoveries(term) << Integer.SIZE);
             if (view.getVersion() < firstVersion) {
-                view = new ControlView(
-                        view.getState().toBuilder().setVersion(firstVersion).build());
+                view = new ControlView(view.getState().toBuilder()
+                        .setVersion(firstVersion)
+                        .setRecoveredMembershipVersion(view.getVersion())
+                        .build());
                 publishUpdate(ControlUpdate.newBuilder().setState(view.getState()));
             }
         }

@@ -73,6 +73,9 @@ public final class ControlView {
         if (change.getRulesVersion() > 0) {
             next.setRulesVersion(change.getRulesVersion()).setFormatVersion(FORMAT_VERSION);
         }
+        if (change.getRecoveredMembershipVersion() > 0 || MembershipChanges.changesNodes(change)) {
+            next.setRecoveredMembershipVersion(change.getRecoveredMembershipVersion());
+        }
         next.setResumeCount(Math.max(state.getResumeCount(), change.getResumeCount()));
         return new ControlView(next.setVersion(getVersion() + 1)
                 .clearMembers()
@@ -113,7 +116,11 @@ public final class ControlView {
 
     /** Returns whether a forced recovery of the control shard may have lost changes. Each raises the version by 2^32. */
     public boolean hasRecovered() {
-        return getVersion() >> Integer.SIZE > 0;
+        return getRecoveryCount() > 0;
+    }
+
+    long getRecoveryCount() {
+        return getVersion() >> Integer.SIZE;
     }
 
     public @Nullable Member findMember(String nodeId) {

@@ -1,6 +1,7 @@
 package org.gridmarket.control;
 
 import com.google.common.net.InternetDomainName;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,42 @@ public final class MembershipChanges {
             throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
         }
         return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+    }
+
+    /**
+     * Repeats the additions, replacements and removals of nodes that a recovery of the control shard has lost, because the other
+     * cells' Raft groups have executed them. The recovered cell keeps its assignment, which has the survivor.
+     *
+     * @param lostView the view that a node had before the recovery
+     */
+    static ControlChange restoreMembership(ControlView view, ControlView lostView) {
+        long recoveredVersion = view.getState().getRecoveredMembershipVersion();
+        if (recoveredVersion == 0 || lostView.getVersion() <= recoveredVersion) {
+            return ControlChanges.NONE;
+        }
+
+        ControlChange.Builder change =
+                ControlChanges.startChange(view).setRecoveredMembershipVersion(lostView.getVersion());
+        List<String> recoveredNodeIds = view.getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID);
+        for (ShardAssignment lost : lostView.getState().getShardsList()) {
+            ShardAssignment shard = view.getShard(lost.getId());
+            if (shard.getReplicaNodeIdsCount() == 0) {
+                change.addShards(lost);
+            } else if (Collections.disjoint(shard.getReplicaNodeIdsList(), recoveredNodeIds)) {
+                change.addShards(assignNodes(shard, listTargetIds(lost), lost.getRetiringNodeIdsList()));
+            }
+        }
+        lostView.getState().getRemovedMemberIdsList().stream()
+                .filter(id -> !recoveredNodeIds.contains(id)
+                        && !view.getState().getRemovedMemberIdsList().contains(id))
+                .forEach(change::addRemovedMemberIds);
+        return change.addAllMembers(lostView.getState().getMembersList()).build();
+    }
+
+    /** Returns whether {@code change} adds a node, begins to replace one or removes one. */
+    static boolean changesNodes(ControlChange change) {
+        return change.getMembersCount() + change.getRemovedMemberIdsCount() > 0
+                || change.getShardsList().stream().anyMatch(shard -> shard.getRetiringNodeIdsCount() > 0);
     }
 
     /** Adds the markets that a recovery of the control shard has lost. */

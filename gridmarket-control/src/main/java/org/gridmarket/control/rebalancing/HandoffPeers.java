@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,10 +58,8 @@ final class HandoffPeers implements MoveDriver.Cluster, AutoCloseable {
     }
 
     @Override
-    public void checkMemory(MarketMove move, long marketBytes) {
-        List<String> nodeIds = new ArrayList<>(cache.getView().getReplicaNodeIds(move.getDestinationShardId()));
-        nodeIds.removeAll(cache.getView().getReplicaNodeIds(move.getSourceShardId()));
-        control.checkMemory(nodeIds, marketBytes);
+    public void checkMemory(MarketMove move, long marketBytes) throws IOException {
+        control.admitMove(move, marketBytes, MoveChanges.listRunningMoves(cache.getView()));
     }
 
     @Override

@@ -33,8 +33,11 @@ final class MoveDriver {
         HandoffProgress commitStep(int shardId, HandoffStep step)
                 throws IOException, TimeoutException, InterruptedException;
 
-        /** Throws {@link InvalidInputException} if a node that only the destination has lacks memory for {@code marketBytes}. */
-        void checkMemory(MarketMove move, long marketBytes);
+        /**
+         * Throws {@link InvalidInputException} if a node that only the destination has lacks memory for {@code marketBytes},
+         * and {@link IOException} while other moves have reserved that memory.
+         */
+        void checkMemory(MarketMove move, long marketBytes) throws IOException;
 
         /** Throws unless the control shard can commit. */
         void checkControlShard() throws InterruptedException;

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.server.node.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +60,33 @@ class LostCellTest {
                 assertThat(new ControlView(maintenance.readState()).getMarketShardIds())
                         .hasSize(6);
             }
+        }
+    }
+
+    @Test
+    void recoveryThatMissedADrainInAnotherCellKeepsThatDrain(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 7, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            maintenance.setReplacementDelay(0);
+            cluster.stopNode("node-1");
+            maintenance.drainNode("node-6");
+            cluster.stopNode("node-6");
+            maintenance.removeNode(files, "node-6");
+            ControlState expected = maintenance.readState();
+
+            cluster.stopNode("node-2");
+            cluster.stopNode("node-3");
+            new DataDirectory(files.readBundles().get(0)).forceRecovery();
+            startNodes(cluster, List.of("node-1", "node-2", "node-3"));
+
+            cluster.awaitHealthy();
+            ControlState state = maintenance.readState();
+            assertThat(state.getShardsList()).isEqualTo(expected.getShardsList());
+            assertThat(state.getMembersList()).isEqualTo(expected.getMembersList());
+            assertThat(state.getRemovedMemberIdsList()).containsExactly("node-6");
+            TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "after"));
         }
     }
 
