@@ -1,41 +1,52 @@
 package org.gridmarket.core.book;
 
-import java.util.BitSet;
-import org.gridmarket.core.state.Bits;
+import java.util.Arrays;
 import org.gridmarket.core.state.Codec;
 
 /** The slots in which the ancestors' signals may still answer a floor that a finished curtailment had raised. */
 final class RecentCurtailments {
     private static final int SIGNAL_DELAY_MILLIS = 3000;
+    private static final long NO_EXPIRY = 0;
 
-    private final BitSet slots = new BitSet();
-    private long expiryMillis;
+    /** By slot, the real time at which it expires. The last element is never {@link #NO_EXPIRY}. */
+    private long[] expiryMillis = {};
 
     void addSlot(int slot, long realMillis) {
-        slots.set(slot);
-        expiryMillis = realMillis + SIGNAL_DELAY_MILLIS;
+        if (slot >= expiryMillis.length) {
+            expiryMillis = Arrays.copyOf(expiryMillis, slot + 1);
+        }
+        expiryMillis[slot] = realMillis + SIGNAL_DELAY_MILLIS;
     }
 
     void removeExpired(long realMillis) {
-        if (realMillis >= expiryMillis) {
-            slots.clear();
+        int slotCount = 0;
+        for (int slot = 0; slot < expiryMillis.length; slot++) {
+            if (realMillis >= expiryMillis[slot]) {
+                expiryMillis[slot] = NO_EXPIRY;
+            } else {
+                slotCount = slot + 1;
+            }
+        }
+        if (slotCount < expiryMillis.length) {
+            expiryMillis = Arrays.copyOf(expiryMillis, slotCount);
         }
     }
 
     boolean hasSlot(int slot) {
-        return slots.get(slot);
+        return slot < expiryMillis.length && expiryMillis[slot] != NO_EXPIRY;
     }
 
     boolean isEmpty() {
-        return slots.isEmpty();
+        return expiryMillis.length == 0;
     }
 
     void closeSlot() {
-        Bits.shiftDown(slots, 1);
+        if (!isEmpty()) {
+            expiryMillis = Arrays.copyOfRange(expiryMillis, 1, expiryMillis.length);
+        }
     }
 
     void transfer(Codec codec) {
-        codec.transferBits(slots);
         expiryMillis = codec.transfer(expiryMillis);
     }
 }

@@ -2,12 +2,10 @@ package org.gridmarket.core.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class RecentCurtailmentsTest {
     @Test
-    @ExpectedFailure("all slots of a feeder share one expiry")
     void slotExpiresWhileAnotherIsCurtailed() {
         RecentCurtailments curtailments = new RecentCurtailments();
         curtailments.addSlot(1, 0);
@@ -16,5 +14,19 @@ class RecentCurtailmentsTest {
         curtailments.removeExpired(3000);
 
         assertThat(curtailments.hasSlot(1)).isFalse();
+        assertThat(curtailments.hasSlot(2)).isTrue();
+    }
+
+    @Test
+    void expiryFollowsItsSlotWhenAnotherCloses() {
+        RecentCurtailments curtailments = new RecentCurtailments();
+        curtailments.addSlot(1, 0);
+        curtailments.addSlot(0, 2000);
+
+        curtailments.closeSlot();
+
+        assertThat(curtailments.hasSlot(0)).isTrue();
+        curtailments.removeExpired(3000);
+        assertThat(curtailments.isEmpty()).isTrue();
     }
 }
