@@ -22,5 +22,6 @@
 - `STANDARD` 8945 took safe turns of 13 W. The checker expected none, because it counts every pending forecast as confirmed.
 - `dependsOnRelief` waived progress in any slot with netted fills below a negative capacity, even without an excess. Now the waiver
   needs an excess in the slot. Without any waiver, `MINIMUM_POWER` 15530 and `TIGHT` 18252 failed after the first four fixes. In both, every turn would break a confirmed limit.
+- `SafeTurns` has since [replaced](review-of-changed-checks.md) the three exemptions above.
 - An order with any pending release was exempt from the minimum power, and cancelled orders were not checked. Now only an amendment
   exempts a fill, and only until a curtailment cuts it.

@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -9,12 +8,6 @@ import org.junit.jupiter.api.Test;
  * make a seed pass without fixing its bug, so run 25,000 seeds of its profile before removing a case.
  */
 class FailingSeedsTest {
-    @Test
-    @ExpectedFailure("a sell whose limit price is met stays queued beside 2,822 W of headroom")
-    void headroomIsUsed() {
-        new FaultSimulation(6591, Profile.STANDARD).runSteps();
-    }
-
     @Test
     void fillKeepsTheLimitPrice() {
         new FaultSimulation(21_680, Profile.TIGHT).runSteps();

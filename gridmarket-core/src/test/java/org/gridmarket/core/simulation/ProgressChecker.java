@@ -3,13 +3,16 @@ package org.gridmarket.core.simulation;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.Invariant;
 import org.gridmarket.core.fixture.NodeModel;
@@ -35,7 +38,8 @@ import org.gridmarket.core.view.Quote;
  * <p>Two markets cannot commit atomically. Flows that net against each other therefore change in turns, and no safe turn
  * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout is the
  * time for the largest limit to pass in such steps, provided that turns keep emitting events. With a step of 0 W,
- * any progress would break a limit, so none is due.
+ * any progress would break a limit, so none is due. {@link SafeTurns} gives the step of each due curtailment, and it applies
+ * only to what waits for that curtailment.
  */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
@@ -50,7 +54,7 @@ final class ProgressChecker {
 
     private static final long MIN_WINDOW_MILLIS = 38_000;
 
-    private static final long MIN_STEP_WATTS = 500;
+    private static final long MIN_STEP_WATTS = SafeTurns.MAX_TURN_WATTS;
 
     /** The time for both sides to rebuild a curve, release a step and use a grant. */
     private static final long TURN_SECONDS = 2;
@@ -62,6 +66,7 @@ final class ProgressChecker {
 
     private final TestGrid grid;
     private final List<Violation> violations = new ArrayList<>();
+    private final Map<Integer, SafeTurns> turnsBySlot = new HashMap<>();
 
     /** The end of an overload takes a few ticks to reach the feeders. */
     private Map<String, MarketDetail> marketsOneSecondAgo = Map.of();
@@ -73,6 +78,9 @@ final class ProgressChecker {
                     : TURN_SECONDS * RandomWorkload.MAX_LIMIT_WATTS / stepWatts;
         }
     }
+
+    /** A market's excess, or a feeder's fill below its minimum power. */
+    private record DueCurtailment(String marketId, int slot, Direction direction) {}
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
@@ -86,13 +94,14 @@ final class ProgressChecker {
             marketsOneSecondAgo = grid.getMarkets();
             List<RecordedEvent> events = runSecond();
             violations.clear();
+            turnsBySlot.clear();
             checkChanges();
             checkCoveredOverloads();
             checkOrders();
             events.forEach(event -> expectProgress(
                     Invariant.CURTAILMENTS_END,
                     event.type() != EventType.CURTAILED,
-                    () -> computeObservedStepWatts(event),
+                    () -> MIN_STEP_WATTS,
                     event::toString));
             if (!events.isEmpty()) {
                 for (Violation violation : violations) {
@@ -148,7 +157,6 @@ final class ProgressChecker {
     }
 
     private void checkChanges() {
-        int slotCount = grid.getMarket(RandomWorkload.ROOT_ID).slots().size();
         for (String marketId : grid.listMarketIds()) {
             ChangeStatus status = grid.getChangeStatus(marketId);
             Supplier<String> message = () -> "'" + marketId + "' has " + status;
@@ -160,18 +168,36 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.CHANGES_BECOME_EFFECTIVE,
                     !status.isPending() && status.excessWatts() == 0,
-                    () -> IntStream.range(0, slotCount)
-                            .mapToLong(this::computeCurtailmentStepWatts)
-                            .min()
-                            .orElseThrow(),
+                    () -> computeMinStepWatts(curtailment -> delaysChange(curtailment, marketId)),
                     message);
-            IntStream.range(0, status.excessWatts() == 0 ? 0 : slotCount)
-                    .forEach(slot -> expectProgress(
-                            Invariant.CHANGES_BECOME_EFFECTIVE,
-                            !hasExcess(marketId, slot),
-                            () -> computeCurtailmentStepWatts(slot),
-                            message));
+            if (status.excessWatts() != 0) {
+                streamExcesses(marketId)
+                        .forEach(excess -> violations.add(
+                                new Violation(Invariant.CHANGES_BECOME_EFFECTIVE, computeStepWatts(excess), message)));
+            }
         }
+    }
+
+    /** A forecast needs the confirmation of every ancestor too. */
+    private boolean delaysChange(DueCurtailment curtailment, String marketId) {
+        NodeModel node = grid.getNode(marketId);
+        return (node.hasPendingForecast() ? node.listPath() : List.of(node))
+                .stream()
+                        .filter(grid.getNode(curtailment.marketId()).listPath()::contains)
+                        .anyMatch(confirming ->
+                                confirming.getId().equals(curtailment.marketId()) || mayLend(confirming.getId()));
+    }
+
+    /** A market with too little capacity for a turn confirms no change while a curtailment below it may need the old capacity. */
+    private boolean mayLend(String marketId) {
+        return grid.getMarket(marketId).slots().stream()
+                .anyMatch(slot -> Direction.BOTH.stream()
+                        .anyMatch(direction -> slot.getFlow(direction).capacityWatts()
+                                        + Math.min(
+                                                0,
+                                                slot.getFlow(direction.getOpposite())
+                                                        .capacityWatts())
+                                < Capacity.CURTAILMENT_STEP_WATTS));
     }
 
     /** A market stops all fills in a direction until its children's allowances, and not only their flow, fit a negative capacity. */
@@ -196,59 +222,50 @@ final class ProgressChecker {
         });
     }
 
-    /** A step of 0 W assumes that every pending forecast is confirmed. A curtailment in such a slot shows the real step. */
-    private long computeObservedStepWatts(RecordedEvent curtailment) {
-        return curtailment.changes().stream()
-                .filter(change -> computeCurtailmentStepWatts(toSlot(change.startMillis())) == 0)
-                .mapToLong(change -> Math.max(1, Math.abs(change.watts())))
+    private long computeStepWatts(DueCurtailment curtailment) {
+        return turnsBySlot
+                .computeIfAbsent(
+                        curtailment.slot(),
+                        slot -> new SafeTurns(
+                                grid, getSlot(curtailment.marketId(), slot).startMillis()))
+                .computeTurnWatts(grid.getNode(curtailment.marketId()), curtailment.direction());
+    }
+
+    private long computeMinStepWatts(Predicate<DueCurtailment> filter) {
+        return Stream.concat(grid.listMarketIds().stream().flatMap(this::streamExcesses), listRemainders().stream())
+                .filter(filter)
+                .mapToLong(this::computeStepWatts)
                 .reduce(MIN_STEP_WATTS, Math::min);
     }
 
-    /** Returns the smallest turn of curtailment in {@code slot}, by the confirmed limits and with all other flow removed. */
-    private long computeCurtailmentStepWatts(int slot) {
-        return grid.listMarketIds().stream()
-                .filter(id -> hasNettedChildren(id, slot))
-                .filter(id -> hasExcessInSubtree(id, slot)
-                        || (hasExcessInSubtree(RandomWorkload.ROOT_ID, slot) && dependsOnRelief(id, slot)))
-                .mapToLong(id -> Math.max(0, computeTurnWatts(id, slot)))
-                .reduce(MIN_STEP_WATTS, Math::min);
+    private Stream<DueCurtailment> streamExcesses(String marketId) {
+        return IntStream.range(
+                        toSlot(grid.getMarketMillis() + 999),
+                        grid.getMarket(marketId).slots().size())
+                .boxed()
+                .flatMap(slot -> Direction.BOTH.stream()
+                        .filter(direction -> hasExcess(marketId, slot, direction))
+                        .map(direction -> new DueCurtailment(marketId, slot, direction)));
     }
 
-    /** A turn below {@code marketId} also moves the flow of each ancestor, whose limits can allow a smaller one. */
-    private long computeTurnWatts(String marketId, int slot) {
-        return grid.getNode(marketId).listPath().stream()
-                .mapToLong(node -> sumTurnLimitWatts(node.getId(), slot))
-                .filter(watts -> watts > 0)
-                .reduce(sumTurnLimitWatts(marketId, slot), Math::min);
-    }
-
-    private long sumTurnLimitWatts(String marketId, int slot) {
-        return Direction.BOTH.stream()
-                .mapToLong(direction -> grid.getNode(marketId).listPath().stream()
-                        .mapToLong(node -> computeTurnLimitWatts(node, marketId, slot, direction))
-                        .min()
-                        .orElseThrow())
-                .sum();
-    }
-
-    /** Returns the flow that {@code node} allows {@code marketId}, which must give the relief that no other market gives. */
-    private long computeTurnLimitWatts(NodeModel node, String marketId, int slot, Direction direction) {
-        long capacityWatts = computeConfirmedCapacityWatts(node, slot, direction);
-        if (capacityWatts >= 0 || getSoldWatts(node.getId(), slot, direction) == 0) {
-            return Math.max(0, capacityWatts);
+    private List<DueCurtailment> listRemainders() {
+        List<DueCurtailment> remainders = new ArrayList<>();
+        for (String deviceId : grid.listDeviceIds()) {
+            DeviceDetail device = grid.getDevice(deviceId);
+            for (DeviceDetail.Order order : device.orders()) {
+                order.schedule().stream()
+                        .filter(fill -> isRemainder(device.device(), order, fill))
+                        .forEach(fill -> remainders.add(toCurtailment(device.device(), order, fill)));
+            }
         }
-        long otherReliefWatts = getSoldWatts(node.getId(), slot, direction.getOpposite())
-                - getSoldWatts(marketId, slot, direction.getOpposite());
-        return Math.min(0, capacityWatts + otherReliefWatts);
+        return remainders;
     }
 
-    /** Returns whether fills at or below the market need relief for its own or an ancestor's negative capacity. */
-    private boolean dependsOnRelief(String marketId, int slot) {
-        return Direction.BOTH.stream()
-                .filter(direction -> getSoldWatts(marketId, slot, direction) > 0)
-                .anyMatch(direction -> grid.getNode(marketId).listPath().stream()
-                        .anyMatch(node ->
-                                getSlot(node.getId(), slot).getFlow(direction).capacityWatts() < 0));
+    private DueCurtailment toCurtailment(Device device, DeviceDetail.Order order, DeviceDetail.Fill fill) {
+        return new DueCurtailment(
+                device.feederId(),
+                toSlot(fill.startMillis()),
+                order.terms().side().getDirection());
     }
 
     private long getSoldWatts(String marketId, int slot, Direction direction) {
@@ -256,34 +273,15 @@ final class ProgressChecker {
         return grid.getNode(marketId).getSoldWatts(endMillis - 1, direction);
     }
 
-    private boolean hasNettedChildren(String marketId, int slot) {
-        return Direction.BOTH.stream()
-                .allMatch(direction -> grid.getMarket(marketId).childIds().stream()
-                        .anyMatch(id -> sumPositionWatts(id, slot, direction) < 0));
-    }
-
     private boolean hasExcessInSubtree(String marketId, int slot) {
-        return hasExcess(marketId, slot)
+        return Direction.BOTH.stream().anyMatch(direction -> hasExcess(marketId, slot, direction))
                 || grid.getMarket(marketId).childIds().stream().anyMatch(id -> hasExcessInSubtree(id, slot));
     }
 
-    private boolean hasExcess(String marketId, int slot) {
-        return toSlot(grid.getMarketMillis() + 999) <= slot
-                && Direction.BOTH.stream().anyMatch(direction -> {
-                    long positionWatts = sumPositionWatts(marketId, slot, direction);
-                    return positionWatts
-                                    > getSlot(marketId, slot).getFlow(direction).capacityWatts()
-                            && (positionWatts > 0 || getSoldWatts(marketId, slot, direction) > 0);
-                });
-    }
-
-    private long computeConfirmedCapacityWatts(NodeModel node, int slot, Direction direction) {
-        MarketDetail.Slot detail = getSlot(node.getId(), slot);
-        return node.computeLowestCapacityWatts(
-                        Math.max(detail.startMillis(), grid.getMarketMillis()),
-                        detail.startMillis() + grid.getSlotMillis(),
-                        direction)
-                - node.sumConfirmableBaseWatts(detail.startMillis(), direction);
+    private boolean hasExcess(String marketId, int slot, Direction direction) {
+        long positionWatts = sumPositionWatts(marketId, slot, direction);
+        return positionWatts > getSlot(marketId, slot).getFlow(direction).capacityWatts()
+                && (positionWatts > 0 || getSoldWatts(marketId, slot, direction) > 0);
     }
 
     /**
@@ -297,7 +295,7 @@ final class ProgressChecker {
                         .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(id, slot, direction)))
                         .sum())
                 .filter(watts -> watts >= MIN_USABLE_WATTS)
-                .reduce(computeCurtailmentStepWatts(slot), Math::min);
+                .reduce(computeMinStepWatts(curtailment -> curtailment.slot() == slot), Math::min);
     }
 
     private void checkOrders() {
@@ -320,12 +318,16 @@ final class ProgressChecker {
         for (DeviceDetail.Fill fill : order.schedule()) {
             expectProgress(
                     Invariant.CURTAILMENTS_END,
-                    Math.abs(fill.powerWatts()) >= getMinWatts(device, order.terms())
-                            || fill.endMillis() <= grid.getMarketMillis() + 1000
-                            || isLeftByAmendment(device, order, fill),
-                    () -> computeCurtailmentStepWatts(toSlot(fill.startMillis())),
+                    !isRemainder(device, order, fill),
+                    () -> computeStepWatts(toCurtailment(device, order, fill)),
                     () -> "'" + device.id() + "' keeps " + fill + ", below the minimum power of " + order);
         }
+    }
+
+    private boolean isRemainder(Device device, DeviceDetail.Order order, DeviceDetail.Fill fill) {
+        return Math.abs(fill.powerWatts()) < getMinWatts(device, order.terms())
+                && fill.endMillis() > grid.getMarketMillis() + 1000
+                && !isLeftByAmendment(device, order, fill);
     }
 
     /** Returns whether an amendment has left a pending release, and no curtailment has cut {@code fill} since. */
@@ -455,7 +457,28 @@ final class ProgressChecker {
                 .flatMap(event -> event.changes().stream())
                 .filter(change -> change.kind() == FillKind.FILL && sign * change.energyWh() < 0)
                 .filter(change -> toSlot(change.startMillis()) == 0 && change.startMillis() <= grid.getMarketMillis())
-                .allMatch(change -> change.amount() >= terms.limitPrice() * change.energyWh());
+                .allMatch(change -> change.amount() >= terms.limitPrice() * change.energyWh()
+                        && streamPartPrices(change).allMatch(price -> sign * (terms.limitPrice() - price) >= 0));
+    }
+
+    /** Returns the prices of each two adjacent tranches between which whole Wh of {@code change} divide to exactly its amount. */
+    private IntStream streamPartPrices(RecordedEvent.Change change) {
+        IntStream.Builder prices = IntStream.builder();
+        long energyWh = Math.abs(change.energyWh());
+        long amount = Long.signum(change.energyWh()) * change.amount();
+        for (List<Tranche> tranches : grid.listPublications(
+                RandomWorkload.ROOT_ID, getSlot(RandomWorkload.ROOT_ID, 0).startMillis())) {
+            for (int index = 1; index < tranches.size(); index++) {
+                int lowPrice = tranches.get(index - 1).price();
+                int highPrice = tranches.get(index).price();
+                if (amount > energyWh * lowPrice
+                        && amount < energyWh * highPrice
+                        && (amount - energyWh * lowPrice) % (highPrice - lowPrice) == 0) {
+                    prices.add(lowPrice).add(highPrice);
+                }
+            }
+        }
+        return prices.build();
     }
 
     /** Returns the merit-order price just below the root's load. At a tranche edge the quote has the price just above it. */

@@ -1,0 +1,95 @@
+package org.gridmarket.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.simulation.RandomWorkload.ROOT_ID;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.Invariant;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The checker waives only the progress that it can show to be impossible. Each market has a shard of its own. */
+class ProgressCheckerTest {
+    private final TestGrid grid = createGrid();
+
+    @Test
+    void deratingWithoutASafeTurnIsWaived() {
+        offsetFillsAtZeroLimits("north", 1, true);
+        derateFeeder("north-1", 1);
+
+        new ProgressChecker(grid).awaitProgress();
+
+        assertThat(grid.getChangeStatus("north-1").excessWatts()).isEqualTo(2000);
+    }
+
+    /** The checker does not learn of the second limit of zero, so that derating stalls without a cause, as after an engine's fault. */
+    @ParameterizedTest
+    @CsvSource({"south, 1", "south, 2", "north, 2"})
+    void waiverCoversNoOtherMarketOrSlot(String substationId, int slot) {
+        offsetFillsAtZeroLimits("north", 1, true);
+        offsetFillsAtZeroLimits(substationId, slot, false);
+        derateFeeder("north-1", 1);
+        derateFeeder(substationId + "-1", slot);
+
+        assertThatThrownBy(new ProgressChecker(grid)::awaitProgress)
+                .hasMessageStartingWith(Invariant.CHANGES_BECOME_EFFECTIVE + ": '" + substationId);
+    }
+
+    /** The buy's mean price is 5,500, but a sale in its slot gets no more than its cheapest Wh cost. */
+    @Test
+    void sellMayWaitAboveTheCheapestPartOfADeliveredBuy() {
+        grid.publishSupply(
+                ROOT_ID, toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 1000), new Tranche(10_000, 400_000));
+        grid.runPriceRounds();
+        long endMillis = toSlotMillis(1) + 6 * TestGrid.MINUTE_MILLIS;
+        grid.place("north-1", buy(1000).withWindow(toSlotMillis(1), endMillis));
+        grid.runTicks(60);
+        grid.advanceThroughGates(1);
+        grid.advanceTo(endMillis);
+        grid.submit("north-1", Action.PLACE, "sell", sell(100).withLimitPrice(3000), Command.NO_QUOTE);
+
+        new ProgressChecker(grid).awaitProgress();
+
+        assertThat(grid.sumEnergyWh("north-1")).isEqualTo(1000);
+    }
+
+    private void derateFeeder(String feederId, int slot) {
+        grid.apply(new Operation.SetLimit(feederId, toSlotMillis(slot), toSlotMillis(slot + 1), 3000, 3000));
+    }
+
+    private void offsetFillsAtZeroLimits(String substationId, int slot, boolean informsChecker) {
+        grid.submit(
+                substationId + "-1", Action.PLACE, "order-" + slot, buy(2500).withSlots(slot, slot), Command.NO_QUOTE);
+        grid.submit(
+                substationId + "-2", Action.PLACE, "order-" + slot, sell(2500).withSlots(slot, slot), Command.NO_QUOTE);
+        grid.runPriceRounds();
+        Operation zeroLimit = new Operation.SetLimit(substationId, toSlotMillis(slot), toSlotMillis(slot + 1), 0, 0);
+        if (informsChecker) {
+            grid.apply(zeroLimit);
+        } else {
+            grid.applyInput(grid.getShard(substationId), engine -> engine.apply(zeroLimit));
+        }
+        grid.runPriceRounds();
+    }
+
+    private static TestGrid createGrid() {
+        GridBuilder builder = new GridBuilder().addNode(ROOT_ID, null, 400_000);
+        for (String id : List.of("north", "south")) {
+            builder.addNode(id, ROOT_ID, 100_000);
+            List.of(id + "-1", id + "-2")
+                    .forEach(feederId -> builder.addNode(feederId, id, 50_000).addDevices(feederId, feederId));
+        }
+        return builder.assignShards(7).build();
+    }
+}
