@@ -13,7 +13,7 @@
 | With limits of zero, the opposite capacity equals the relief that a negative capacity needs. No turn was possible, and the row was not drained (2 seeds) | A deadlock there signals `CURTAIL_ALL` | `NegativeCapacityTest.rowIsDrainedWhereTheOppositeLimitCarriesExactlyTheRelief` |
 | A deadlocked parent requested allowance up to zero, although its confirmed negative capacity let it pass none on. Its sibling needed that allowance (1 seed) | `SummaryWriter.capFloor` uses the capacity of a turn | `NegativeCapacityTest.headroomThatANegativeCapacityCannotUseGoesToASibling` |
 | Found by a random test of deratings in both directions. A feeder curtailed a buy and a sell together, and `Crosser` refilled them in the same tick, without end | Nothing crosses in a slot under a cut below zero | `FirmFlowTest.deratingInBothDirectionsDoesNotRefillCrossedBronze` |
-| In one seed of a later build, a parent lifted a cut each time just before the child got the grant for it | The order lasts as long as the opposite cut that waits for it | None. That seed passed with only this change, but no small scenario reproduced its timing |
+| In one seed of a later build, a parent lifted a cut each time just before the child got the grant for it | The order lasts as long as the opposite cut that waits for it | `NegativeCapacityTest.orderThatAnOverloadWaitsForLastsUntilItsCutIsDone`, the only one of 38,150 random small scenarios that stalls just without the fix |
 
 ## Errors of the checker
 

@@ -1,14 +1,18 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
+import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +43,29 @@ class NegativeCapacityTest {
         assertChangesBecomeEffective(grid);
         assertThat(grid.sumEnergyWh("a")).isZero();
         assertThat(grid.sumEnergyWh("b")).isEqualTo(-sign * 3500);
+    }
+
+    /** The cut of the buys needs export headroom. The order to free it must outlast the grant's way through two links. */
+    @Test
+    void orderThatAnOverloadWaitsForLastsUntilItsCutIsDone() {
+        TestGrid grid = GridBuilder.describeTree(40_000, 40_000, 40_000)
+                .addNode("third", "gsp", 40_000)
+                .addDevices("third", "e")
+                .assignShard("gsp", 1)
+                .assignShard("left", 1)
+                .assignShard("third", 2)
+                .build();
+        grid.place("a", buy(4000));
+        grid.place("b", buy(500));
+        grid.place("c", sell(2000).withLevel(ServiceLevel.GOLD));
+        grid.place("d", sell(500).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", sell(3500).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.runTicks(6);
+
+        grid.setLimits("gsp", 0, 2500);
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 1000))));
+
+        assertChangesBecomeEffective(grid);
     }
 
     @Test
