@@ -60,6 +60,11 @@ public final class Link {
     /** The report that a child sends, or that a parent has received. */
     private SliceReport sliceReport = SliceReport.NONE;
 
+    /** As {@link #curves} and {@link #sliceReport}, these travel downward and upward. */
+    private CurvePeriods periods = CurvePeriods.NONE;
+
+    private PeriodReport periodReport = PeriodReport.NONE;
+    private long periodChangeVersion;
     private long curvesChangeVersion;
     private long sliceChangeVersion;
     private ReliefMessage outgoingRelief = ReliefMessage.EMPTY;
@@ -234,6 +239,26 @@ public final class Link {
         }
     }
 
+    public CurvePeriods getPeriods() {
+        return periods;
+    }
+
+    public void setPeriods(CurvePeriods newPeriods) {
+        periodChangeVersion = periods.equals(newPeriods) ? periodChangeVersion : markChanged();
+        periods = newPeriods;
+    }
+
+    public PeriodReport getPeriodReport() {
+        return periodReport;
+    }
+
+    public void setPeriodReport(PeriodReport report) {
+        if (!periodReport.equals(report)) {
+            periodReport = report;
+            periodChangeVersion = markChanged();
+        }
+    }
+
     public ReliefMessage getIncomingRelief() {
         return incomingRelief;
     }
@@ -366,6 +391,8 @@ public final class Link {
         update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
         update.sliceSignal = sliceChangeVersion > acknowledgedVersion && !toParent ? sliceSignal : null;
         update.sliceReport = sliceChangeVersion > acknowledgedVersion && toParent ? sliceReport : null;
+        update.periods = periodChangeVersion > acknowledgedVersion && !toParent ? periods : null;
+        update.periodReport = periodChangeVersion > acknowledgedVersion && toParent ? periodReport : null;
         update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
         update.rows = copyUnacknowledgedRows();
         recovery.amendUpdate(update);
@@ -410,6 +437,8 @@ public final class Link {
         curves = Objects.requireNonNullElse(update.curves, curves);
         sliceSignal = Objects.requireNonNullElse(update.sliceSignal, sliceSignal);
         sliceReport = Objects.requireNonNullElse(update.sliceReport, sliceReport);
+        periods = Objects.requireNonNullElse(update.periods, periods);
+        periodReport = Objects.requireNonNullElse(update.periodReport, periodReport);
         incomingRelief = Objects.requireNonNullElse(update.relief, incomingRelief);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
@@ -422,6 +451,7 @@ public final class Link {
             setOutgoingForecast(outgoingForecast);
             reliefChangeVersion = reliefChangeVersion > 0 ? markChanged() : 0;
             curvesChangeVersion = curvesChangeVersion > 0 ? markChanged() : 0;
+            periodChangeVersion = markChanged();
             sliceChangeVersion = markChanged();
         }
 
@@ -538,6 +568,11 @@ public final class Link {
             reliefChangeVersion = codec.transfer(reliefChangeVersion);
             heartbeatMillis = codec.transfer(heartbeatMillis);
             acknowledgementDue = codec.transfer(acknowledgementDue);
+        }
+        if (codec.getVersion() > 2) {
+            periods = periods.transfer(codec);
+            periodReport = periodReport.transfer(codec);
+            periodChangeVersion = codec.transfer(periodChangeVersion);
         }
     }
 }

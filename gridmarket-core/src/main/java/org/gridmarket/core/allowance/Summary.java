@@ -97,18 +97,7 @@ public final class Summary {
         /** The release margin and the supply spread, in the form of {@link #MONEY}. */
         public static final int RENT_PARTS = UNSERVED_WH + GROUP_COUNT;
 
-        /** The number of feeders that have closed a slot. The next fields describe the latest slot that each has closed. */
-        public static final int CLOSED_FEEDER_COUNT = RENT_PARTS + 4;
-
-        /** {@link SupplyCurves#hashSlot}, or 0 if no round has measured the import since a new curve. The sum wraps. */
-        public static final int CLOSED_CURVE_HASH = CLOSED_FEEDER_COUNT + 1;
-
-        public static final int CLOSED_IMPORT_WH = CLOSED_CURVE_HASH + 1;
-
-        /** What the supplier has received for that import, on that curve. */
-        public static final int CLOSED_SUPPLY_AMOUNT = CLOSED_IMPORT_WH + 1;
-
-        public static final int LENGTH = CLOSED_SUPPLY_AMOUNT + 1;
+        public static final int LENGTH = RENT_PARTS + 4;
 
         private Header() {}
 

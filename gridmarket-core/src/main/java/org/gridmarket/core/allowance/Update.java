@@ -40,6 +40,12 @@ public final class Update {
     SliceReport sliceReport;
 
     @Nullable
+    CurvePeriods periods;
+
+    @Nullable
+    PeriodReport periodReport;
+
+    @Nullable
     ReliefMessage relief;
 
     /** For each row, its index followed by its columns. */
@@ -65,6 +71,10 @@ public final class Update {
 
     public boolean hasSliceReport() {
         return sliceReport != null;
+    }
+
+    public boolean hasPeriodReport() {
+        return periodReport != null;
     }
 
     public boolean hasForecast() {
@@ -102,6 +112,13 @@ public final class Update {
         if (codec.getVersion() > 1 && codec.transfer(hasSliceReport())) {
             sliceReport =
                     Objects.requireNonNullElse(sliceReport, SliceReport.NONE).transfer(codec);
+        }
+        if (codec.getVersion() > 2 && codec.transfer(periods != null)) {
+            periods = Objects.requireNonNullElse(periods, CurvePeriods.NONE).transfer(codec);
+        }
+        if (codec.getVersion() > 2 && codec.transfer(hasPeriodReport())) {
+            periodReport =
+                    Objects.requireNonNullElse(periodReport, PeriodReport.NONE).transfer(codec);
         }
         rows = codec.transferDeltas(rows);
         if (codec.getVersion() > 1 && codec.transfer(relief != null)) {

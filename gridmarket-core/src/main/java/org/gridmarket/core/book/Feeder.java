@@ -15,6 +15,7 @@ import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.supply.PeriodReporter;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
@@ -37,6 +38,7 @@ public final class Feeder implements Allocator {
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
     private final BookQueries queries;
+    private final PeriodReporter periodReporter;
 
     /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
     final Object[] hotObjects;
@@ -71,6 +73,7 @@ public final class Feeder implements Allocator {
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
+        periodReporter = new PeriodReporter(boundary, book.ledger, book.slices);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
@@ -140,6 +143,7 @@ public final class Feeder implements Allocator {
     @Override
     public void applySupply(Boundary.PriceListener listener) {
         book.slices.applySignal(listener);
+        periodReporter.applySignal();
     }
 
     /** Notes that every price of {@code slot} has moved by {@code change}. */
@@ -211,6 +215,7 @@ public final class Feeder implements Allocator {
         closer.expireOrders(endSecond);
         book.policy.closeSlot();
         hasClosedSlot = true;
+        periodReporter.closeSlot();
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
         book.offers.closeSlot();
@@ -332,6 +337,7 @@ public final class Feeder implements Allocator {
     @Override
     public void transfer(Codec codec) {
         book.transfer(codec);
+        periodReporter.copyFromLink();
         releaser.transfer(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);

@@ -12,6 +12,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -54,6 +55,9 @@ public final class Clearing implements Allocator {
     private boolean reviewing;
     private boolean forecastChanged;
 
+    /** Summing unchanged reports has no effect, so no snapshot holds this. */
+    private boolean periodReportsChanged;
+
     /** @param network takes a signal to a child on another shard */
     public Clearing(Boundary boundary, QuoteHistory quotes, BiConsumer<String, Update> network) {
         this.quotes = quotes;
@@ -82,6 +86,7 @@ public final class Clearing implements Allocator {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
         slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
+        periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
@@ -147,6 +152,7 @@ public final class Clearing implements Allocator {
 
         headerChanged = true;
         forecastChanged |= update.hasForecast();
+        periodReportsChanged |= update.hasPeriodReport();
         if (update.hasSliceReport()) {
             slices.recordChildReport();
         }
@@ -266,6 +272,13 @@ public final class Clearing implements Allocator {
             headerChanged = false;
             summaries.writeHeader();
         }
+        if (periodReportsChanged) {
+            periodReportsChanged = false;
+            List<PeriodReport> reports = Arrays.stream(children)
+                    .map(child -> child.getLink().getPeriodReport())
+                    .toList();
+            boundary.getLink().setPeriodReport(PeriodReport.sumReports(reports));
+        }
     }
 
     private void reportRow(int row) {
@@ -314,6 +327,7 @@ public final class Clearing implements Allocator {
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
             child.getLink().setCurves(boundary.getLink().getCurves());
+            child.getLink().setPeriods(boundary.getLink().getPeriods());
             child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }

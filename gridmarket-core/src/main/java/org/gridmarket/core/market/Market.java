@@ -28,7 +28,6 @@ import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.relief.ReliefCoordinator;
 import org.gridmarket.core.settlement.Posting;
-import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.time.Horizon;
@@ -78,7 +77,7 @@ final class Market {
         nextReviewMillis = horizon.getNextReviewMillis();
         boundary = new Boundary(node, ancestorIds.size(), horizon);
         supply = new Supply(boundary);
-        corrections = new ClosingCorrections(node.id(), boundary);
+        corrections = new ClosingCorrections(node.id(), boundary, this::emitPosting, context.output::onSettled);
         quotes = new QuoteHistory(boundary);
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
         List<String> pathIds = new ArrayList<>(ancestorIds);
@@ -225,7 +224,14 @@ final class Market {
             throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");
         }
         supply.publish(slots);
+        updateSupply();
+    }
+
+    private void updateSupply() {
         supply.updateBoundary(allocator, this::applyPriceChange);
+        if (boundary.isRoot() && !isFeeder()) {
+            corrections.updatePeriods();
+        }
     }
 
     private void applyForecastChange() {
@@ -298,8 +304,8 @@ final class Market {
             applyForecastChange();
         }
         allocator.report();
-        corrections.correctClosedSlot(this::emitCorrection);
-        supply.updateBoundary(allocator, this::applyPriceChange);
+        corrections.settleEndedPeriods();
+        updateSupply();
         Link link = boundary.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
         confirmChanges();
@@ -312,11 +318,10 @@ final class Market {
         }
     }
 
-    private void emitCorrection(Posting posting, SettlementRow row) {
+    private void emitPosting(Posting posting) {
         if (context.output.acceptsPostings()) {
             context.output.onPosting(posting);
         }
-        context.output.onSettled(row);
     }
 
     long computeExcessWatts(int row) {

@@ -26,6 +26,7 @@ final class MarketRecovery {
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
         listLinks(market).forEach(link -> link.beginRecovery(versionCount));
         market.getBoundary().getCapacity().skipForecastVersions(versionCount);
+        market.getCorrections().skipPeriodIds(versionCount);
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 

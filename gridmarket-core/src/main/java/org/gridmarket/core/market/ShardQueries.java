@@ -217,12 +217,13 @@ public final class ShardQueries {
         return rows;
     }
 
-    /** As {@link #listSettlement}, for the ledger of one market of this shard. Only a feeder has one. */
+    /** As {@link #listSettlement}, for the ledger of one market of this shard. Only a feeder or a root has one. */
     public List<SettlementRow> listLedgerRows(String marketId, long fromMillis, long toMillis) {
         List<SettlementRow> rows = new ArrayList<>();
         if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
             feeder.getQueries().forEachSettlementRow(fromMillis, toMillis, rows::add);
         }
+        markets.get(marketId).getCorrections().forEachRow(fromMillis, toMillis, rows::add);
         return rows;
     }
 

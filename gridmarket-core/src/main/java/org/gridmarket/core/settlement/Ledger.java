@@ -71,6 +71,11 @@ public final class Ledger {
         post(slot, PAID_TO_SUPPLY, amount);
     }
 
+    /** Returns the supplier's account of an open slot without its carry. */
+    public long getPaidToSupply(int slot) {
+        return openSlots.getLong(slot, PAID_TO_SUPPLY * 2);
+    }
+
     public void postRent(int slot, int depth, long amount) {
         post(slot, RENT_BY_DEPTH + depth, amount);
     }

@@ -1,14 +1,17 @@
 package org.gridmarket.core.supply;
 
-import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
-
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
@@ -19,76 +22,144 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * A root's postings between the supply spread and the supplier, for the trades after a slot's last balancing round. No feeder can
- * tell whether those have taken the tree across a tranche edge. The summaries that make the slot final show it.
+ * A root's postings between the supply spread and the supplier, for the trades that no balancing round has corrected before their
+ * curve was replaced or their slot closed. No feeder can tell whether those have taken the tree across a tranche edge. The root
+ * divides each slot into {@link CurvePeriods}, and settles each of them when the {@link PeriodReport} of every feeder has it.
  */
 public final class ClosingCorrections {
-    private static final long NO_SLOT = -1;
-
     private final String marketId;
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
+    private final Consumer<Posting> onPosting;
+    private final Consumer<SettlementRow> onSettled;
 
-    /** The slot that has closed here and waits for the feeders, and the curves of that moment. */
-    private long closedEpochSlot = NO_SLOT;
+    /** The unsettled periods of each slot that has had a tranche edge, oldest first. */
+    private final NavigableMap<Long, List<CurvePeriod>> periodsByEpochSlot = new TreeMap<>();
 
-    private SupplyCurves closedCurves = SupplyCurves.EMPTY;
+    private long lastPeriodId = CurvePeriods.NO_PERIOD;
 
-    /** By the start second of a retained slot, what the supplier got in addition to the feeders' payments. */
+    /** By the start second of an open or retained slot, what the supplier got in addition to the feeders' payments. */
     private final NavigableMap<Long, Long> amountsBySlot = new TreeMap<>();
 
     private long totalAmount;
 
-    public ClosingCorrections(String marketId, Boundary boundary) {
+    /** @param onSettled receives each amount once, and not before its slot has closed */
+    public ClosingCorrections(
+            String marketId, Boundary boundary, Consumer<Posting> onPosting, Consumer<SettlementRow> onSettled) {
         this.marketId = marketId;
         this.boundary = boundary;
+        this.onPosting = onPosting;
+        this.onSettled = onSettled;
         horizon = boundary.getHorizon();
         link = boundary.getLink();
     }
 
-    public void closeSlot() {
-        boolean correctable = boundary.isRoot() && link.getCurves().countTranches(horizon.toEpochSlot(0)) > 1;
-        closedEpochSlot = correctable ? horizon.toEpochSlot(0) : NO_SLOT;
-        closedCurves = correctable ? link.getCurves() : SupplyCurves.EMPTY;
-        long firstDay = horizon.getStartSecond(0) / Horizon.SECONDS_PER_DAY
-                - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
-        amountsBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
+    /** Must follow each change of the link's curves or round at a root that is no feeder. */
+    public void updatePeriods() {
+        SupplyCurves curves = link.getCurves();
+        BalancingRound round = link.getSliceSignal().round();
+        boolean skippedIds = lastPeriodId != link.getPeriods().lastId();
+        long newId = lastPeriodId + 1;
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
+                List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
+                if (skippedIds || periods.isEmpty() || getLast(periods).isEndedBy(curves, round)) {
+                    periods.add(new CurvePeriod(newId, epochSlot));
+                    lastPeriodId = newId;
+                }
+                getLast(periods).applySignal(curves, round);
+            }
+        }
+        if (lastPeriodId != link.getPeriods().lastId()) {
+            publishPeriods();
+        }
     }
 
-    /** Must follow each change of the market's summary. Once the closed slot is final, it passes any correction to {@code output}. */
-    public void correctClosedSlot(BiConsumer<Posting, SettlementRow> output) {
-        long startSecond = closedEpochSlot * horizon.getSlotSeconds();
-        if (closedEpochSlot == NO_SLOT || link.getOutgoingHeader(Header.FINAL_SECOND) <= startSecond) {
+    /** Ends the current periods with the next update, and skips the {@code idCount} ids that lost entries may have used. */
+    public void skipPeriodIds(long idCount) {
+        if (boundary.isRoot()) {
+            lastPeriodId += idCount;
+        }
+    }
+
+    private static CurvePeriod getLast(List<CurvePeriod> periods) {
+        return periods.get(periods.size() - 1);
+    }
+
+    private void publishPeriods() {
+        link.setPeriods(new CurvePeriods(
+                lastPeriodId,
+                getFinalEpochSlot(),
+                collectIds(ClosingCorrections::getLast),
+                collectIds(periods -> periods.get(0))));
+    }
+
+    private SlotValues collectIds(Function<List<CurvePeriod>, CurvePeriod> selectPeriod) {
+        if (periodsByEpochSlot.isEmpty()) {
+            return SlotValues.ZEROS;
+        }
+        long firstEpochSlot = periodsByEpochSlot.firstKey();
+        long[] ids = new long[(int) (periodsByEpochSlot.lastKey() - firstEpochSlot + 1)];
+        periodsByEpochSlot.forEach((epochSlot, periods) -> ids[(int) (epochSlot - firstEpochSlot)] =
+                selectPeriod.apply(periods).getId());
+        return SlotValues.copyOf(firstEpochSlot, ids);
+    }
+
+    /** Returns the epoch slot before which the whole tree has closed all slots. */
+    private long getFinalEpochSlot() {
+        return link.getOutgoingHeader(Header.FINAL_SECOND) / horizon.getSlotSeconds();
+    }
+
+    public void closeSlot() {
+        if (!boundary.isRoot()) {
             return;
         }
-        long amount = computeCorrection();
-        closedEpochSlot = NO_SLOT;
-        closedCurves = SupplyCurves.EMPTY;
-        if (amount != 0) {
-            amountsBySlot.put(startSecond, amount);
-            totalAmount += amount;
-            output.accept(
-                    new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount),
-                    createRow(startSecond, amount));
+        long startSecond = horizon.getStartSecond(0);
+        if (amountsBySlot.containsKey(startSecond)) {
+            onSettled.accept(createRow(startSecond, amountsBySlot.get(startSecond)));
+        }
+        long firstDay =
+                startSecond / Horizon.SECONDS_PER_DAY - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
+        amountsBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
+        // The feeders must also discard the accounts of final slots while no period starts.
+        link.setPeriods(link.getPeriods().withFirstEpochSlot(getFinalEpochSlot()));
+    }
+
+    /** Posts the corrections of the periods that have ended at every feeder. It must follow each change of the market's summary. */
+    public void settleEndedPeriods() {
+        PeriodReport report = link.getPeriodReport();
+        periodsByEpochSlot.forEach((epochSlot, periods) -> {
+            while (hasFirstPeriodEnded(epochSlot, periods)) {
+                long amount = periods.remove(0).computeCorrection(report.listAccounts(epochSlot), report.feederCount());
+                // Only a root that has lost entries can have a slot whose accounts are discarded.
+                if (amount != 0 && epochSlot >= report.firstEpochSlot()) {
+                    postCorrection(epochSlot * horizon.getSlotSeconds(), amount);
+                }
+            }
+        });
+        periodsByEpochSlot.values().removeIf(List::isEmpty);
+    }
+
+    private boolean hasFirstPeriodEnded(long epochSlot, List<CurvePeriod> periods) {
+        return epochSlot < getFinalEpochSlot()
+                ? !periods.isEmpty()
+                : periods.size() > 1
+                        && periods.get(1).getId() <= link.getPeriodReport().lastPeriodId();
+    }
+
+    private void postCorrection(long startSecond, long amount) {
+        amountsBySlot.merge(startSecond, amount, Long::sum);
+        amountsBySlot.remove(startSecond, 0L);
+        totalAmount += amount;
+        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount));
+        if (startSecond < horizon.getStartSecond(0)) {
+            onSettled.accept(createRow(startSecond, amount));
         }
     }
 
-    /** Returns 0 if a feeder has closed the slot on another curve, or if the feeders' rounded edges explain the difference. */
-    private long computeCorrection() {
-        long feederCount = link.getOutgoingHeader(Header.CLOSED_FEEDER_COUNT);
-        if (link.getOutgoingHeader(Header.CLOSED_CURVE_HASH) != feederCount * closedCurves.hashSlot(closedEpochSlot)) {
-            return 0;
-        }
-        long cost = closedCurves.computeCost(
-                closedEpochSlot, WHOLE_SHARE, 0, link.getOutgoingHeader(Header.CLOSED_IMPORT_WH));
-        long amount = cost - link.getOutgoingHeader(Header.CLOSED_SUPPLY_AMOUNT);
-        long priceRange = (long) closedCurves.findPrice(closedEpochSlot, WHOLE_SHARE, SupplyCurves.UNBOUNDED_WH)
-                - closedCurves.findPrice(closedEpochSlot, WHOLE_SHARE, -SupplyCurves.UNBOUNDED_WH);
-        return Math.abs(amount) > feederCount * priceRange ? amount : 0;
-    }
-
-    /** Passes the rows of the retained slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
+    /** Passes the rows of the open and retained slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
     public void forEachRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
         amountsBySlot.forEach((startSecond, amount) -> {
             if (startSecond * 1000 >= fromMillis && startSecond * 1000 < toMillis) {
@@ -112,8 +183,11 @@ public final class ClosingCorrections {
 
     public void transfer(Codec codec) {
         if (codec.getVersion() > 2 && boundary.isRoot()) {
-            closedEpochSlot = codec.transfer(closedEpochSlot);
-            closedCurves = closedCurves.transfer(codec);
+            codec.transferMap(
+                    periodsByEpochSlot,
+                    List.of(),
+                    periods -> codec.transferList(periods, new CurvePeriod(0, 0), period -> period.transfer(codec)));
+            lastPeriodId = codec.transfer(lastPeriodId);
             codec.transferMap(amountsBySlot, 0L, amount -> codec.transfer((long) amount));
             totalAmount = codec.transfer(totalAmount);
         }

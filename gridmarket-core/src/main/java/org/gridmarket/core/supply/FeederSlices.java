@@ -15,7 +15,6 @@ import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SliceReport;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SlotValues;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Bits;
@@ -60,7 +59,6 @@ public final class FeederSlices {
     private final WaitingTrades waitingFills = new WaitingTrades();
     private final WaitingTrades waitingReleases = new WaitingTrades();
 
-    private final ReplacedCurves replacedCurves = new ReplacedCurves();
     private final ReliefLoads reliefLoads = new ReliefLoads();
     private final BitSet requestedSlots = new BitSet();
 
@@ -264,7 +262,7 @@ public final class FeederSlices {
         BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
         for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
             if (!curves.hasSameSteps(oldCurves, firstEpochSlot + slot)) {
-                recordNewCurve(slot, oldCurves, oldSignal);
+                recordNewCurve(slot, oldCurves);
             }
         }
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
@@ -290,17 +288,10 @@ public final class FeederSlices {
         }
     }
 
-    private void recordNewCurve(int slot, SupplyCurves oldCurves, SliceSignal oldSignal) {
+    private void recordNewCurve(int slot, SupplyCurves oldCurves) {
         changedSlots.set(slot);
         long epochSlot = horizon.toEpochSlot(slot);
-        if (oldCurves.countTranches(epochSlot) > 1
-                && !oldSignal.round().isRepublished(epochSlot)
-                && signal.round().isRepublished(epochSlot)) {
-            replacedCurves.addSlot(
-                    new SupplierPayment(oldCurves, epochSlot, oldSignal, reportedWh[slot]), getNetWh(slot));
-        }
         if (!hasEdges(slot)) {
-            replacedCurves.discardSlot(epochSlot);
             suspendedSlots.clear(slot);
             rescaledSlots.clear(slot);
         } else if (signal.round().isRepublished(epochSlot)
@@ -370,15 +361,9 @@ public final class FeederSlices {
                 || (oldRound.isPreparing(epochSlot) && oldRound.isOpenUnlike(round))) {
             reportedWh[slot] = link.getSliceReport().importsWh().get(epochSlot);
         }
-        long reduction = 0;
-        if (!oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
-            reduction =
-                    oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
-        } else if (!round.isSuspended(epochSlot) || !round.isRepublished(epochSlot)) {
-            long oldCurveReduction = replacedCurves.removeSlot(epochSlot, signal, reportedWh[slot]);
-            // The parts sum to the cost only if the measuring round has reached every feeder.
-            reduction = round.isRepairing(epochSlot) && !round.isRepublished(epochSlot) ? oldCurveReduction : 0;
-        }
+        long reduction = oldRound.isRepublished(epochSlot) || round.isRepublished(epochSlot)
+                ? 0
+                : oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
         if (reduction != 0) {
             listener.onSupplyCostReduced(slot, reduction);
         }
@@ -593,25 +578,12 @@ public final class FeederSlices {
     }
 
     public void closeSlot() {
-        reportClosedSlot();
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
         removeDemands(horizon.toEpochSlot(0));
-        replacedCurves.discardSlot(horizon.toEpochSlot(0));
         reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
         treePrices = Arrays.copyOfRange(treePrices, 1, treePrices.length + 1);
-    }
-
-    /** Writes what {@link ClosingCorrections} needs to the summary. */
-    private void reportClosedSlot() {
-        long epochSlot = horizon.toEpochSlot(0);
-        boolean measured = hasEdges(0) && !signal.round().isRepublished(epochSlot);
-        link.setOutgoingHeader(Summary.Header.CLOSED_FEEDER_COUNT, 1);
-        link.setOutgoingHeader(Summary.Header.CLOSED_CURVE_HASH, measured ? curves.hashSlot(epochSlot) : 0);
-        link.setOutgoingHeader(Summary.Header.CLOSED_IMPORT_WH, getNetWh(0));
-        link.setOutgoingHeader(
-                Summary.Header.CLOSED_SUPPLY_AMOUNT, measured ? getPayment(0).computeTotal(getNetWh(0)) : 0);
     }
 
     private List<BitSet> listSlotSets() {
@@ -638,7 +610,6 @@ public final class FeederSlices {
             waitingFills.transfer(codec);
             waitingReleases.transfer(codec);
             reliefLoads.transfer(codec);
-            replacedCurves.transfer(codec);
         } else {
             // A feeder that is a root takes part in no round, so its announced import stays 0.
             Arrays.setAll(reportedWh, slot -> boundary.isRoot() ? 0 : getNetWh(slot));

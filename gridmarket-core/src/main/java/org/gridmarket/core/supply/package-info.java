@@ -27,6 +27,7 @@
  * relief, which moves two loads apart at one price, and any repairing round that may have left a load beyond the tranche.
  *
  * <p>The supplier is paid on the root's whole curve, not on the slices. The difference is the supply spread. Each round corrects
- * the payment for what the feeders have traded at the same time, and the root does so once more when the slot has closed.
+ * the payment for what the feeders have traded at the same time, and the root does so once more when a curve has been replaced or
+ * the slot has closed, as soon as every feeder has reported that.
  */
 package org.gridmarket.core.supply;

@@ -319,7 +319,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure("a replaced curve is settled only if the measuring round reaches every feeder")
     void supplierGetsTheMeritOrderCostIfARepublicationFallsInAPartition() {
         crossEdgeWhileCutOff("left");
         publishSupply(8000);
@@ -331,7 +330,6 @@ class SliceValueTest {
     }
 
     @Test
-    @ExpectedFailure("a summary describes only the latest closed slot")
     void supplierGetsTheMeritOrderCostIfAPartitionOutlastsTwoSlots() {
         crossEdgeWhileCutOff("left");
         grid.advanceThroughGates(2);
