@@ -60,4 +60,4 @@ tell it that the next one will arrive. Only three accounts can pay, and each rem
 
 For the same reason, a cut-off feeder cannot accept the cancel of a locked order: it cannot know whether the other side has filled.
 
-The rent account also pays if an operator lowers the capacity of that slot, or removes the buyer's device, between the two fills.
+The rent account also pays if an operator [lowers the capacity](bug-change-during-relief.md) that the purchase needs between the two fills.

@@ -115,7 +115,10 @@ public final class Operations {
     }
 
     private static String describeMove(Operation operation) {
-        return "market '" + ((Operation.OnMarket) operation).marketId() + "' is moving or has moved to another shard";
+        return "market '" + ((Operation.OnMarket) operation).marketId() + "' is moving or has moved to another shard"
+                + (operation instanceof Operation.RemoveDevices
+                        ? ", or a relief trade has locked an order of the device"
+                        : "");
     }
 
     /** Returns the operations from the first whose market has left the shard, or none if all were applied. */

@@ -85,7 +85,12 @@ final class OperationExecutor {
                             .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
                             .build();
                 }
-                markets.apply(operation);
+                if (!markets.apply(operation)) {
+                    // As for a deferred command, the response to a move makes every client retry.
+                    return result.setMarketMoved(true)
+                            .setError("a relief trade has locked an order of a device that the operation removes")
+                            .build();
+                }
                 output.onOperation(operation, bytes);
                 record.addAllSubjects(subjects);
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {

@@ -176,14 +176,24 @@ public final class Boundary {
     /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
     public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);
+        return isSlotTradable(row)
+                && (!capacity.hasExcess()
+                        || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
+                                <= 0);
+    }
+
+    /** The sale is firm, so only the headroom in {@code row} bounds its purchase, which lowers any excess in the opposite row. */
+    public boolean allowsReliefStep(ReliefStep step, int row, Allocator allocator) {
+        return step == ReliefStep.BUY ? isSlotTradable(row) : allowsRelief(row, allocator);
+    }
+
+    private boolean isSlotTradable(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
         return isOpen(row)
                 && isOpen(oppositeRow)
                 && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
-                && recoveryPhase == RecoveryPhase.NONE
-                && (!capacity.hasExcess()
-                        || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
-                                <= 0);
+                && recoveryPhase == RecoveryPhase.NONE;
     }
 
     /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */

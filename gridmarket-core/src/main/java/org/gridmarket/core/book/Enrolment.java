@@ -56,6 +56,11 @@ public final class Enrolment {
         return devices.addHome(homeId);
     }
 
+    /** Returns whether the removal of {@code device} must wait for a relief lock. */
+    public boolean deferRemoval(int device) {
+        return book.reliefReservations.deferRemoval(device);
+    }
+
     /** Removes a device, which takes its orders out of the queue, or restores it. */
     public void setRemoved(int device, boolean removed) {
         if (devices.isRemoved(device) == removed) {

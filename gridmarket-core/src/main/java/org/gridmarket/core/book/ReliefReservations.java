@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.Command;
@@ -68,7 +69,16 @@ final class ReliefReservations {
     /** Returns whether {@code command} conflicts with a lock, and if so keeps the home out of the next rounds. */
     boolean deferCommand(int device, Command command) {
         int home = book.devices.getHome(device);
-        if (!lockedHomes.get(home) || streamLocks().noneMatch(lock -> lock.isOfOrder(device, command.orderId()))) {
+        return lockedHomes.get(home) && deferChange(home, lock -> lock.isOfOrder(device, command.orderId()));
+    }
+
+    /** Does the same for the removal of {@code device}, which withdraws all of its orders. */
+    boolean deferRemoval(int device) {
+        return deferChange(book.devices.getHome(device), lock -> lock.device == device);
+    }
+
+    private boolean deferChange(int home, Predicate<Reservation> conflicts) {
+        if (streamLocks().noneMatch(conflicts)) {
             return false;
         }
         if (getRealMillis() >= retryEndMillis) {

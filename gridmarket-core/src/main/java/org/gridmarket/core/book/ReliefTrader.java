@@ -208,7 +208,7 @@ final class ReliefTrader implements ReliefExecutor {
                 // input.
                 return Long.MAX_VALUE;
             }
-            if (congestedRow < 0 || !boundary.allowsRelief(congestedRow, allocator)) {
+            if (congestedRow < 0 || !boundary.allowsReliefStep(request.step(), congestedRow, allocator)) {
                 return 0;
             }
             if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {

@@ -221,7 +221,7 @@ final class ReliefRouter implements ReliefExecutor {
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
-            if (row >= 0 && boundary.allowsRelief(row, clearing)) {
+            if (row >= 0 && boundary.allowsReliefStep(request.step(), row, clearing)) {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }

@@ -26,7 +26,7 @@ final class OperationHandler {
         deviceIndex = markets.getDeviceIndex();
     }
 
-    void apply(Operation operation) {
+    boolean apply(Operation operation) {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
         } else if (operation instanceof Operation.AddMarket addMarket) {
@@ -34,12 +34,15 @@ final class OperationHandler {
         } else {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
             market.saveForSnapshot();
-            applyToMarket(market, operation);
+            if (!applyToMarket(market, operation)) {
+                return false;
+            }
             market.wake();
         }
+        return true;
     }
 
-    private void applyToMarket(Market market, Operation operation) {
+    private boolean applyToMarket(Market market, Operation operation) {
         if (operation instanceof Operation.OpenMarket) {
             market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
@@ -48,7 +51,7 @@ final class OperationHandler {
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            removeDevices(market, remove.deviceIds());
+            return removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             long addedBytes =
                     MemoryModel.estimateForecastGrowthBytes(market, baseLoad.loads(), context.clock.getMarketMillis());
@@ -66,6 +69,7 @@ final class OperationHandler {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange();
         }
+        return true;
     }
 
     private void configure(MarketParameters parameters) {
@@ -157,7 +161,7 @@ final class OperationHandler {
         }
     }
 
-    private void removeDevices(Market market, List<String> deviceIds) {
+    private boolean removeDevices(Market market, List<String> deviceIds) {
         Feeder feeder = requireFeeder(market);
         for (String deviceId : deviceIds) {
             int location = deviceIndex.find(deviceId);
@@ -166,8 +170,17 @@ final class OperationHandler {
                         + market.getNode().id() + "'");
             }
         }
-        deviceIds.forEach(
-                deviceId -> feeder.getEnrolment().setRemoved(DeviceIndex.getRow(deviceIndex.find(deviceId)), true));
+        List<Integer> rows = deviceIds.stream()
+                .map(deviceId -> DeviceIndex.getRow(deviceIndex.find(deviceId)))
+                .toList();
+        boolean deferred = false;
+        for (int row : rows) {
+            deferred |= feeder.getEnrolment().deferRemoval(row);
+        }
+        if (!deferred) {
+            rows.forEach(row -> feeder.getEnrolment().setRemoved(row, true));
+        }
+        return !deferred;
     }
 
     private static Feeder requireFeeder(Market market) {

@@ -63,8 +63,13 @@ class ReliefLockTest {
     }
 
     private static void assertPremiumIsFunded(Supplier<TestGrid> createGrid, Consumer<TestGrid> disturbRound) {
+        assertPremiumIsFunded(createGrid, ROUND_TICK_COUNT, disturbRound);
+    }
+
+    private static void assertPremiumIsFunded(
+            Supplier<TestGrid> createGrid, int maxTickCount, Consumer<TestGrid> disturbRound) {
         int saleCount = 0;
-        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+        for (int tickCount = 1; tickCount <= maxTickCount; tickCount++) {
             TestGrid grid = createGrid.get();
             offerRelief(grid, MarketShard.TICK_MILLIS);
             grid.runTicks(tickCount);
@@ -236,6 +241,62 @@ class ReliefLockTest {
                     return grid;
                 },
                 grid -> grid.apply(new Operation.SetLimit(nodeId, toSlotMillis(3), toSlotMillis(4), 1000, 10_000)));
+    }
+
+    /** The supply point binds, and "c" sells from outside the buyer's substation. */
+    private static TestGrid createCongestedSupplyPoint() {
+        TestGrid grid = new GridBuilder()
+                .addNode("gsp", null, 10_000, 100_000)
+                .addNode("substation", "gsp", 100_000)
+                .addNode("left", "substation", 100_000)
+                .addNode("right", "gsp", 100_000)
+                .addDevices("left", "a", "buyer")
+                .addDevices("right", "c")
+                .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                .assignShards(4)
+                .build();
+        for (String deviceId : List.of("a", "buyer")) {
+            grid.place(deviceId, buy(5000));
+            grid.runPriceRounds();
+        }
+        return grid;
+    }
+
+    /** A lower export limit leaves a parent with an excess until its children have returned their unsold allowance. */
+    @ParameterizedTest
+    @CsvSource({
+        "gsp, 10000, 0",
+        "substation, 20000, 100000",
+        "substation, 100000, 0",
+        "left, 20000, 0",
+        "right, 0, 10000"
+    })
+    void deratingThatTheTradeFitsLeavesThePremiumFunded(String nodeId, int importWatts, int exportWatts) {
+        assertPremiumIsFunded(
+                ReliefLockTest::createCongestedSupplyPoint,
+                2 * ROUND_TICK_COUNT,
+                grid -> grid.setLimits(nodeId, importWatts, exportWatts));
+    }
+
+    @Test
+    @ExpectedFailure("the sale is firm, and no buyer fits the lower limit")
+    void deratingThatPreventsThePurchaseLeavesNoPremiumUnpaid() {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> grid.setLimits("left", 10_000, 20_000));
+    }
+
+    /** The operator's client repeats a deferred removal. */
+    @Test
+    void removalOfALockedDeviceWaitsForItsTrade() {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+            for (int tick = 0; !grid.getDevice("buyer").removed(); tick++) {
+                assertThat(tick).isLessThan(ROUND_TICK_COUNT);
+                grid.runTicks(1);
+                grid.apply(new Operation.RemoveDevices("left", List.of("buyer")));
+            }
+            long energyWh = grid.sumEnergyWh("buyer");
+            grid.runTicks(ROUND_TICK_COUNT);
+            assertThat(grid.sumEnergyWh("buyer")).isEqualTo(energyWh);
+        });
     }
 
     @Test
