@@ -25,6 +25,9 @@ final class Crosser {
     /** Bounds the search for opposite releases of about equal power. Each step reads the slot's releases once. */
     private static final int MAX_RELEASE_SEARCH_STEPS = 16;
 
+    /** A step in one slot ends after about this many trades. The next step reads the book again, if the budget allows it. */
+    private static final int MAX_TRADES_PER_STEP = 8192;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -39,6 +42,9 @@ final class Crosser {
     /** Whether the slots before {@link #nextSlot} need another sweep. */
     private boolean changedDuringSweep;
 
+    /** The trades of the running step. It outlives no input. */
+    private int stepTradeCount;
+
     /** A pending release of {@code watts} of an order's {@code heldWatts}. */
     private record Release(int order, int heldWatts, int watts) {}
 
@@ -52,24 +58,30 @@ final class Crosser {
         schedule = book.workspace.schedule;
     }
 
-    /** Starts or continues a sweep over the slots. Each slot reads the whole book, so the shard's budget can interrupt it. */
+    /** Starts or continues a sweep over the slots. Each step reads the whole book, so the shard's budget can interrupt it. */
     void crossQueues() {
         WorkBudget budget = book.workspace.crossingBudget;
         changedDuringSweep &= nextSlot > 0;
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
-        for (; nextSlot >= 0 && !budget.isExhausted(); nextSlot = findSlot(nextSlot + 1)) {
-            budget.consume(orders.getRowCount());
+        while (nextSlot >= 0 && !budget.isExhausted()) {
+            stepTradeCount = 0;
             int oldNetWh = getNetWh(nextSlot);
             crossSlot(nextSlot);
+            budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
             if (getNetWh(nextSlot) != oldNetWh) {
                 // Each side rounds to whole Wh, and the difference can pass a tranche edge.
                 book.slices.recordTrade(nextSlot);
                 book.offers.refresh(nextSlot);
             }
+            nextSlot = findSlot(isStepFull() ? nextSlot : nextSlot + 1);
         }
         if (nextSlot < 0 && changedDuringSweep) {
             nextSlot = 0;
         }
+    }
+
+    private boolean isStepFull() {
+        return stepTradeCount >= MAX_TRADES_PER_STEP;
     }
 
     private int getNetWh(int slot) {
@@ -115,6 +127,9 @@ final class Crosser {
         int importIndex = 0;
         int exportIndex = 0;
         while (importIndex < candidates.size() && exportIndex < candidates.size()) {
+            if (isStepFull()) {
+                return;
+            }
             long importWatts = computeImportChange(candidates.get(importIndex), slot, start);
             long exportWatts = -computeImportChange(candidates.get(exportIndex), slot, start);
             int watts = (int) Math.min(importWatts, exportWatts);
@@ -136,7 +151,7 @@ final class Crosser {
         crossReleases(candidates, slot, start);
         IntSet firstSiblings = new IntOpenHashSet(0);
         candidates.retainAll(order -> orders.isReleasePending(order) && orders.hasSiblings(order));
-        for (int index = 0; index < candidates.size(); index++) {
+        for (int index = 0; index < candidates.size() && !isStepFull(); index++) {
             int firstSibling = orders.getFirstSibling(candidates.get(index));
             if (firstSiblings.add(firstSibling)) {
                 crossSiblings(firstSibling, slot, start);
@@ -156,6 +171,23 @@ final class Crosser {
                         .add(new Release(order, schedule.getReliefWatts(start), watts));
             }
         }
+        if (Math.max(buys.size(), sells.size()) > MAX_TRADES_PER_STEP) {
+            int oldTradeCount = stepTradeCount;
+            crossGroups(limitToStep(buys), limitToStep(sells), slot, start);
+            if (stepTradeCount > oldTradeCount) {
+                stepTradeCount = Math.max(stepTradeCount, MAX_TRADES_PER_STEP);
+                return;
+            }
+        }
+        // Groups that offset each other only as a whole cannot be divided into steps.
+        crossGroups(buys, sells, slot, start);
+    }
+
+    private static List<Release> limitToStep(List<Release> releases) {
+        return releases.subList(0, Math.min(releases.size(), MAX_TRADES_PER_STEP));
+    }
+
+    private void crossGroups(List<Release> buys, List<Release> sells, int slot, long start) {
         long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
         long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
         long sellWatts = sumReleasableWatts(sells, Long.MAX_VALUE);
@@ -311,7 +343,7 @@ final class Crosser {
             return;
         }
         long end = horizon.getEndSecond(slot);
-        book.workspace.crossingBudget.consume(TRADE_COST);
+        stepTradeCount++;
         trader.begin(order);
         book.workspace.homeBookings.load(book, order);
         trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
@@ -319,7 +351,7 @@ final class Crosser {
     }
 
     private void release(int order, long start, int crossedWatts, int surplusWatts) {
-        book.workspace.crossingBudget.consume(TRADE_COST);
+        stepTradeCount++;
         trader.begin(order);
         trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), crossedWatts, surplusWatts);
         orders.setDeferred(order, false);

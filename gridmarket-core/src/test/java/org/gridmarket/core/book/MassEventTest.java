@@ -5,13 +5,14 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
 
@@ -57,19 +58,42 @@ class MassEventTest {
     @Test
     void largeBookWithoutHeadroomCrossesInSteps() {
         int orderCount = 10_000;
-        TestGrid grid = createCrossingBook(orderCount);
-
-        int[] counts =
-                IntStream.range(0, 20).map(tick -> countEventsOfTick(grid)).toArray();
-
-        assertThat(IntStream.of(counts).sum()).isEqualTo(SLOT_COUNT * orderCount);
-        assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(MAX_EVENTS_PER_TICK);
+        assertEventsOccurInSteps(createCrossingBook(orderCount), 20, SLOT_COUNT * orderCount);
     }
 
     @Test
-    @ExpectedFailure("the budget interrupts a crossing sweep only between slots")
     void oneSlotOfOneLargeFeederCrossesInSteps() {
-        assertThat(countEventsOfTick(createCrossingBook(ORDER_COUNT))).isLessThan(MAX_EVENTS_PER_TICK);
+        assertEventsOccurInSteps(createCrossingBook(ORDER_COUNT), 100, SLOT_COUNT * ORDER_COUNT);
+    }
+
+    @Test
+    void cancelsOfUnequalFixedPowersCrossInSteps() {
+        TestGrid grid = GridBuilder.describeFeeder(10 * ORDER_WATTS)
+                .addDevices("feeder", listDeviceIds(0, ORDER_COUNT))
+                .build();
+        grid.setChecksEnabled(false);
+        for (int device = 0; device < ORDER_COUNT; device++) {
+            Side side = device % 5 < 2 ? Side.BUY : Side.SELL;
+            int watts = (side == Side.BUY ? 3 : 2) * ORDER_WATTS;
+            OrderTerms terms = new OrderTerms(
+                    side,
+                    watts / 2,
+                    toSlotMillis(1),
+                    toSlotMillis(2),
+                    watts,
+                    ServiceLevel.SILVER,
+                    OrderTerms.NO_LIMIT_PRICE,
+                    watts);
+            grid.execute(
+                    new Command(Integer.toString(device), 1, Action.PLACE, TestGrid.ORDER_ID, terms, Command.NO_QUOTE));
+        }
+        grid.setLimits("feeder", 0, 0);
+        grid.runPriceRounds();
+        for (String deviceId : listDeviceIds(0, ORDER_COUNT)) {
+            grid.cancel(deviceId);
+        }
+
+        assertEventsOccurInSteps(grid, 20, ORDER_COUNT);
     }
 
     @Test
@@ -85,6 +109,15 @@ class MassEventTest {
         grid.runPriceRounds();
 
         assertThat(grid.getLastEvent(Side.BUY.name()).filledWh()).isEqualTo(500);
+    }
+
+    private static void assertEventsOccurInSteps(TestGrid grid, int tickCount, int expectedEventCount) {
+        int[] counts = IntStream.range(0, tickCount)
+                .map(tick -> countEventsOfTick(grid))
+                .toArray();
+
+        assertThat(IntStream.of(counts).sum()).isEqualTo(expectedEventCount);
+        assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(MAX_EVENTS_PER_TICK);
     }
 
     private static void assertDeratingRunsInSteps(TestGrid grid) {
