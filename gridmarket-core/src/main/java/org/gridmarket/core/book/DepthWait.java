@@ -36,6 +36,9 @@ final class DepthWait {
     private final BitSet waitingSlots = new BitSet();
     private final NavigableMap<Long, Deadline> deadlinesByOrder = new TreeMap<>();
 
+    /** A superset of the orders with a deadline. Every command resets one, and a herd makes the map too large to search for each. */
+    private final BitSet timedOrders = new BitSet();
+
     /** Whether a slot has been retried since {@link #pollRetry}. */
     private boolean retryDue;
 
@@ -74,6 +77,7 @@ final class DepthWait {
                 deadline != null && hasPassed(deadline) ? IntegerMath.clamp(energyWh - timedWh, 0, excessWh) : excessWh;
         if (waitingWh > 0 && energyWh - waitingWh >= timedWh) {
             ShardClock clock = book.horizon.getClock();
+            timedOrders.set(order);
             deadlinesByOrder.put(
                     (long) order,
                     new Deadline(
@@ -96,7 +100,8 @@ final class DepthWait {
 
     /** Gives the order's next wait a whole timeout. */
     void resetTimeout(int order) {
-        if (!deadlinesByOrder.isEmpty()) {
+        if (timedOrders.get(order)) {
+            timedOrders.clear(order);
             deadlinesByOrder.remove((long) order);
         }
     }
@@ -154,6 +159,7 @@ final class DepthWait {
         }
         if (codec.getVersion() > 2) {
             codec.transferMap(deadlinesByOrder, blank, deadline -> deadline.transfer(codec));
+            deadlinesByOrder.tailMap(0L).keySet().forEach(order -> timedOrders.set(order.intValue()));
             retryDue = codec.transfer(retryDue);
         } else if (codec.getVersion() == 2) {
             // That version has one deadline for the feeder, which still causes a retry.

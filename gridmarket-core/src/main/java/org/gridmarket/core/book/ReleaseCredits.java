@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.state.Codec;
@@ -11,12 +12,16 @@ import org.gridmarket.core.state.Codec;
 final class ReleaseCredits {
     private final NavigableMap<Long, Long> creditsByKey = new TreeMap<>();
 
+    /** A superset of the orders with an account. Every command closes accounts, and a herd makes the map too large to search for each. */
+    private final BitSet accountOrders = new BitSet();
+
     private static long toKey(int order, long epochSlot) {
         return (long) order << Integer.SIZE | epochSlot;
     }
 
     void openAccount(int order, long epochSlot) {
         creditsByKey.putIfAbsent(toKey(order, epochSlot), 0L);
+        accountOrders.set(order);
     }
 
     long getCredit(int order, long epochSlot) {
@@ -31,7 +36,8 @@ final class ReleaseCredits {
     }
 
     void closeAccounts(int order) {
-        if (!creditsByKey.isEmpty()) {
+        if (accountOrders.get(order)) {
+            accountOrders.clear(order);
             creditsByKey.subMap(toKey(order, 0), toKey(order + 1, 0)).clear();
         }
     }
@@ -43,6 +49,7 @@ final class ReleaseCredits {
     void transfer(Codec codec) {
         if (codec.getVersion() > 2) {
             codec.transferMap(creditsByKey, 0L, credit -> codec.transfer((long) credit));
+            creditsByKey.keySet().forEach(key -> accountOrders.set((int) (key >> Integer.SIZE)));
         }
     }
 }
