@@ -18,7 +18,7 @@ public final class LogComparison {
 
     /** One replica's log. A digest holds the entry's term in its high half and its checksum in its low half. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record DigestedLog(Path directory, long firstIndex, long[] digests) {
+    private record DigestedLog(Path directory, long firstIndex, long snapshotIndex, long[] digests) {
         long getEndIndex() {
             return firstIndex + digests.length;
         }
@@ -59,11 +59,15 @@ public final class LogComparison {
                 crc.update(record.payload());
                 digests.add(record.position().term() << Integer.SIZE | crc.getValue());
             });
-            return new DigestedLog(directory, firstIndex, digests.build().toArray());
+            return new DigestedLog(
+                    directory,
+                    firstIndex,
+                    storage.snapshots().getLatestPosition().index(),
+                    digests.build().toArray());
         }
     }
 
-    /** Checks Raft's log matching property: logs with the same term at an index are equal up to that index. */
+    /** Checks Raft's log matching property: logs with the same term at an index are equal up to that index. So are logs whose snapshots both cover it. */
     private static OptionalLong findConflict(DigestedLog first, DigestedLog second) {
         OptionalLong firstDifference = OptionalLong.empty();
         long endIndex = Math.min(first.getEndIndex(), second.getEndIndex());
@@ -72,7 +76,8 @@ public final class LogComparison {
             if (differingBits != 0 && firstDifference.isEmpty()) {
                 firstDifference = OptionalLong.of(index);
             }
-            if (differingBits >>> Integer.SIZE == 0 && firstDifference.isPresent()) {
+            boolean isCommitted = index <= Math.min(first.snapshotIndex(), second.snapshotIndex());
+            if ((isCommitted || differingBits >>> Integer.SIZE == 0) && firstDifference.isPresent()) {
                 return firstDifference;
             }
         }
