@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.gateway.api.NodeMonitor;
 import org.gridmarket.shard.ShardHost;
 
@@ -17,10 +18,14 @@ import org.gridmarket.shard.ShardHost;
  * @param trafficRegistry the meters that accumulate between scrapes
  * @param samplers these fill a new registry at each scrape, so a replica that has left the node leaves no series behind
  */
-public record NodeMetrics(ShardHost host, PrometheusMeterRegistry trafficRegistry, List<MeterBinder> samplers)
+public record NodeMetrics(
+        ShardHost host, BooleanSupplier isRemoved, PrometheusMeterRegistry trafficRegistry, List<MeterBinder> samplers)
         implements NodeMonitor {
     @Override
     public List<String> listReadinessProblems() {
+        if (isRemoved.getAsBoolean()) {
+            return List.of("this node was removed from the cluster");
+        }
         return host.listReplicas().stream()
                 .filter(replica -> replica.isPaused()
                         || !ReplicaMetrics.isReady(replica.getLog().getStatus()))

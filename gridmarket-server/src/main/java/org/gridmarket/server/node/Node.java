@@ -210,7 +210,10 @@ public final class Node {
             new CertificateMetrics(tls).bindTo(registry);
         }
         return new NodeMetrics(
-                shards, registry, List.of(new ReplicaMetrics(control, shards), new MarketMetrics(shards)));
+                shards,
+                () -> control.getView().getState().getRemovedMemberIdsList().contains(member.getId()),
+                registry,
+                List.of(new ReplicaMetrics(control, shards), new MarketMetrics(shards)));
     }
 
     private void startHttpServer(ControlCache cache, GridClient client, NodeMetrics metrics) throws IOException {

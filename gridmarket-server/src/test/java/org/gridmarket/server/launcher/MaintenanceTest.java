@@ -13,6 +13,10 @@ import io.grpc.ForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -77,7 +81,15 @@ class MaintenanceTest {
             ClusterDirectory files = new ClusterDirectory(directory);
             assertThatThrownBy(() -> maintenance.removeNode(files, "node-4")).hasMessageContaining("drain it first");
             maintenance.drainNode("node-4");
+            HttpRequest readiness = HttpRequest.newBuilder(
+                            URI.create(cluster.getClusterFile().nodes().get(3).httpUrl() + "/readyz"))
+                    .build();
             maintenance.removeNode(files, "node-4");
+            HttpClient http = HttpClient.newHttpClient();
+            awaitCondition()
+                    .until(() -> http.send(readiness, HttpResponse.BodyHandlers.ofString())
+                            .body()
+                            .contains("this node was removed"));
             cluster.stopNode("node-4");
 
             assertThat(cluster.awaitHealthy().getNodesCount()).isEqualTo(3);
