@@ -3,6 +3,8 @@ package org.gridmarket.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.storage.SnapshotStore;
@@ -17,6 +19,15 @@ public final class SnapshotExport implements SnapshotSupplier, AutoCloseable {
     private final StoredSnapshot snapshot;
     private final Consumer<IOException> damageListener;
     private volatile boolean closed;
+
+    /** A file of the external archive is damaged or unreachable, which no recovery of the replica changes. */
+    public static final class ExternalFileException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        ExternalFileException(Path file, IOException cause) {
+            super("file " + file + " of the external archive is damaged or unreachable: " + cause.getMessage(), cause);
+        }
+    }
 
     /** {@code damageListener} receives each failure to read or verify one of the replica's own files. */
     SnapshotExport(SnapshotStore store, Consumer<IOException> damageListener) {
@@ -40,8 +51,11 @@ public final class SnapshotExport implements SnapshotSupplier, AutoCloseable {
         try {
             return UnsafeByteOperations.unsafeWrap(snapshot.readChunk(file, offsetBytes, CHUNK_BYTES));
         } catch (IOException exception) {
+            if (snapshot.isExternal(file)) {
+                throw new ExternalFileException(Files.readSymbolicLink(snapshot.getPath(file)), exception);
+            }
             // The files of a closed export may have been deleted, which is no fault.
-            if (!closed && !snapshot.isExternal(file)) {
+            if (!closed) {
                 damageListener.accept(exception);
             }
             throw exception;

@@ -110,7 +110,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
                 .toList();
     }
 
-    Path getPath(SnapshotFile file) {
+    public Path getPath(SnapshotFile file) {
         return isShared(file)
                 ? getSharedPath(file)
                 : getStateDirectory(file.getSnapshotIndex()).resolve(file.getName());

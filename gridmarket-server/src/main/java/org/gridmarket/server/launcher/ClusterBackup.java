@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
@@ -61,7 +62,8 @@ public record ClusterBackup(Path directory) {
         }
     }
 
-    private record RemoteSnapshot(ClusterMaintenance cluster, String nodeId, NodeResponse export)
+    private record RemoteSnapshot(
+            ClusterMaintenance cluster, String nodeId, NodeResponse export, Consumer<String> archiveFailureListener)
             implements SnapshotSupplier {
         @Override
         public ByteString getManifest() {
@@ -75,6 +77,9 @@ public record ClusterBackup(Path directory) {
                     .setFileIndex(fileIndex)
                     .setOffsetBytes(offsetBytes);
             NodeResponse response = cluster.readExport(nodeId, read);
+            if (response.getArchiveFailed()) {
+                archiveFailureListener.accept(response.getExportFailure());
+            }
             if (!response.getExportFailure().isEmpty()) {
                 throw new ExportLostException(nodeId + ": " + response.getExportFailure());
             }
@@ -96,10 +101,11 @@ public record ClusterBackup(Path directory) {
         if (cluster.readState().getLoad().getPhase() != Load.Phase.LOADED) {
             throw new InvalidInputException("the cluster's load has not finished");
         }
+        BackupSources sources = new BackupSources();
         long deadlineNanos = 0;
         for (int attempt = 1; ; attempt++) {
             try {
-                return copyOrDelete(cluster);
+                return copyOrDelete(cluster, sources);
             } catch (ExportLostException | ClientException exception) {
                 if (exception instanceof ClientException failure
                         && failure.getKind() != ClientException.Kind.UNAVAILABLE) {
@@ -117,11 +123,11 @@ public record ClusterBackup(Path directory) {
     }
 
     /** Copies into a sibling directory first, because an audit of a partial backup could pass. */
-    private int copyOrDelete(ClusterMaintenance cluster) throws IOException {
+    private int copyOrDelete(ClusterMaintenance cluster, BackupSources sources) throws IOException {
         Path partialDirectory = directory.resolveSibling(directory.getFileName() + ".partial-" + UUID.randomUUID());
         Map<Integer, RemoteSnapshot> snapshots = new ConcurrentSkipListMap<>();
         try {
-            new ClusterBackup(partialDirectory).copyCluster(cluster, snapshots);
+            new ClusterBackup(partialDirectory).copyCluster(cluster, sources, snapshots);
             DurableFiles.moveAtomically(partialDirectory, directory);
             return snapshots.size();
         } catch (IOException | RuntimeException exception) {
@@ -136,8 +142,9 @@ public record ClusterBackup(Path directory) {
     }
 
     /** Adds each export that it opens to {@code snapshots}. */
-    private void copyCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) throws IOException {
-        ControlState state = exportCluster(cluster, snapshots);
+    private void copyCluster(ClusterMaintenance cluster, BackupSources sources, Map<Integer, RemoteSnapshot> snapshots)
+            throws IOException {
+        ControlState state = exportCluster(cluster, sources, snapshots);
         DurableFiles.createPrivateDirectories(directory);
         importSnapshots(snapshots);
         ControlStateFile.writeState(directory.resolve(STATE_FILE_NAME), state);
@@ -233,15 +240,17 @@ public record ClusterBackup(Path directory) {
      * Exports every shard, and returns a control state that lists only markets that the snapshots are sure to hold. A restored
      * cluster's census adds any others. A shard is exported again if it has gained a feeder that the parent's snapshot may know.
      */
-    private static ControlState exportCluster(ClusterMaintenance cluster, Map<Integer, RemoteSnapshot> snapshots) {
+    private static ControlState exportCluster(
+            ClusterMaintenance cluster, BackupSources sources, Map<Integer, RemoteSnapshot> snapshots) {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         ControlView before = new ControlView(cluster.readState());
         Set<String> exportedIds = new HashSet<>();
         Set<Integer> pendingShardIds = Set.copyOf(before.getMarketShardIds());
         while (System.nanoTime() - deadlineNanos < 0) {
-            Map<Integer, String> leaderIds = findLeaderIds(cluster);
+            List<ShardStatus> shards = awaitLeaders(cluster);
+            Map<Integer, String> leaderIds = findLeaderIds(shards);
             exportedIds.addAll(listOpenMarketIds(cluster, leaderIds, pendingShardIds));
-            exportSnapshots(cluster, leaderIds, pendingShardIds, snapshots);
+            exportSnapshots(cluster, sources, shards, pendingShardIds, snapshots);
             ControlView after = new ControlView(cluster.readState());
             checkPlacement(before, after);
             Map<String, Integer> shardIdsByFeederId = findUnexportedChildren(after, exportedIds, pendingShardIds);
@@ -296,9 +305,9 @@ public record ClusterBackup(Path directory) {
         }
     }
 
-    private static Map<Integer, String> findLeaderIds(ClusterMaintenance cluster) {
+    private static Map<Integer, String> findLeaderIds(List<ShardStatus> shards) {
         Map<Integer, String> leaderIds = new HashMap<>();
-        for (ShardStatus shard : awaitLeaders(cluster)) {
+        for (ShardStatus shard : shards) {
             int shardId = shard.getAssignment().getId();
             if (shard.getLeaderNodeId().isEmpty()) {
                 throw new ClusterException("shard " + shardId + " has no leader");
@@ -326,18 +335,23 @@ public record ClusterBackup(Path directory) {
     /** Starts all snapshots at once, so that the shards' states are close in time. */
     private static void exportSnapshots(
             ClusterMaintenance cluster,
-            Map<Integer, String> leaderIds,
+            BackupSources sources,
+            List<ShardStatus> shards,
             Set<Integer> shardIds,
             Map<Integer, RemoteSnapshot> snapshots) {
+        Map<Integer, String> nodeIds = shards.stream()
+                .collect(Collectors.toMap(shard -> shard.getAssignment().getId(), sources::selectNodeId));
         List<CompletableFuture<?>> requests = new ArrayList<>();
         for (int shardId : shardIds) {
             RemoteSnapshot outdated = snapshots.remove(shardId);
             if (outdated != null) {
                 requests.add(outdated.closeExport());
             }
-            String leaderId = Objects.requireNonNull(leaderIds.get(shardId));
-            requests.add(cluster.callNode(leaderId, NodeRequest.newBuilder().setExportShardId(shardId))
-                    .thenAccept(export -> snapshots.put(shardId, new RemoteSnapshot(cluster, leaderId, export))));
+            String nodeId = Objects.requireNonNull(nodeIds.get(shardId));
+            Consumer<String> listener = failure -> sources.excludeReplica(shardId, nodeId, failure);
+            requests.add(cluster.callNode(nodeId, NodeRequest.newBuilder().setExportShardId(shardId))
+                    .thenAccept(
+                            export -> snapshots.put(shardId, new RemoteSnapshot(cluster, nodeId, export, listener))));
         }
         Futures.await(CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new)));
     }

@@ -160,6 +160,8 @@ public final class NodeRequests implements AutoCloseable {
         }
         try {
             response.setData(export.readChunk(read.getFileIndex(), read.getOffsetBytes()));
+        } catch (SnapshotExport.ExternalFileException exception) {
+            response.setExportFailure(String.valueOf(exception.getMessage())).setArchiveFailed(true);
         } catch (IOException exception) {
             response.setExportFailure(exception.toString());
         }

@@ -13,10 +13,13 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.io.File;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -122,15 +125,7 @@ class ClusterBackupTest {
             new ClusterBackup(directory.resolve("first")).writeBackup(maintenance);
             String leaderId = cluster.awaitHealthy().getShards(1).getLeaderNodeId();
             Path logDirectory = directory.resolve("cluster/nodes/" + leaderId + "/data/shards/1/log");
-            File[] archiveFiles = logDirectory
-                    .resolve("current/snapshots/shared")
-                    .toFile()
-                    .listFiles((parent, name) -> name.endsWith(".zst"));
-            try (RandomAccessFile file = new RandomAccessFile(archiveFiles[0], "rw")) {
-                int firstByte = file.read();
-                file.seek(0);
-                file.write(firstByte ^ 1);
-            }
+            damageArchiveFile(logDirectory);
 
             new ClusterBackup(directory.resolve("second")).writeBackup(maintenance);
 
@@ -139,6 +134,55 @@ class ClusterBackupTest {
         }
         assertThat(Audit.checkCluster(directory.resolve("second")).violations().listExamples())
                 .isEmpty();
+    }
+
+    @Test
+    void backupAvoidsAReplicaWithADamagedExternalFileAndFailsIfAllHaveOne(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ShardStatus shard = cluster.awaitHealthy().getShards(1);
+            List<String> followerIds = new ArrayList<>(shard.getAssignment().getReplicaNodeIdsList());
+            followerIds.remove(shard.getLeaderNodeId());
+            linkDamagedExternalFile(maintenance, directory, shard.getLeaderNodeId());
+
+            new ClusterBackup(directory.resolve("first")).writeBackup(maintenance);
+
+            for (String nodeId : followerIds) {
+                linkDamagedExternalFile(maintenance, directory, nodeId);
+            }
+            assertThatThrownBy(() -> new ClusterBackup(directory.resolve("second")).writeBackup(maintenance))
+                    .hasMessageContainingAll(
+                            "no replica of shard 1", directory.resolve("external-node-1") + " of the external archive");
+        }
+        assertThat(Audit.checkCluster(directory.resolve("first")).violations().listExamples())
+                .isEmpty();
+    }
+
+    private static void linkDamagedExternalFile(ClusterMaintenance maintenance, Path directory, String nodeId)
+            throws IOException {
+        // An export takes a snapshot, which archives the log.
+        maintenance
+                .callNode(nodeId, NodeRequest.newBuilder().setExportShardId(1))
+                .join();
+        Path file = damageArchiveFile(directory.resolve("cluster/nodes/" + nodeId + "/data/shards/1/log"));
+        Path link = Files.createSymbolicLink(
+                directory.resolve("link"), Files.copy(file, directory.resolve("external-" + nodeId)));
+        Files.move(link, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path damageArchiveFile(Path logDirectory) throws IOException {
+        File[] archiveFiles = logDirectory
+                .resolve("current/snapshots/shared")
+                .toFile()
+                .listFiles((parent, name) -> name.endsWith(".zst"));
+        try (RandomAccessFile file = new RandomAccessFile(archiveFiles[0], "rw")) {
+            int firstByte = file.read();
+            file.seek(0);
+            file.write(firstByte ^ 1);
+        }
+        return archiveFiles[0].toPath();
     }
 
     @Test
