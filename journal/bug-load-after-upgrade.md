@@ -6,6 +6,7 @@
 - **Cause.** A change record of 0.1.0 has no mark for a load, so it counted as an operator's change. Only skipped base load set the exit code.
 - **Fix.** `LegacyRecords` recognizes a load by the calls of its client: a first load opens markets, and a repeated one sends batches of base load
   and then supply. Any file may overwrite those values. Any skipped row now gives exit code 1, also in a resumed first load.
+  Supply or base load that equals the present value is not skipped (`OlderScenarioTest.loadIsIncompleteOnlyIfARowDiffersFromALaterChange`).
   An operator's batch of base load and other changes, which the first rule took for a load, is protected again.
 - **Tests.** `UpgradeTest.loadedSupplyCanBeEditedAfterAnUpgradeAndAnOperatorsCannot`, on data that 55f484b wrote, and three cases of `ChangeLedgerTest`.
   The former expected failure used a record without a client or a response. An operator's call leaves exactly that record, so passing it would have let

@@ -153,6 +153,13 @@ public final class EntryApplier {
     }
 
     private EntryOutcome applyInputs(long index, LogEntry entry) {
+        // Messages and ticks depend on it too, and no snapshot holds it.
+        markets.setMemoryPressure(
+                switch (entry.getMemoryState()) {
+                    case MEMORY_OK -> MemoryPressure.NONE;
+                    case MEMORY_LOW -> MemoryPressure.HIGH;
+                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
+                });
         for (MessageBatch batch : entry.getMessageBatchesList()) {
             if (guard.admitNext()) {
                 markets.deliver(MessageRouter.decodeMessages(batch));
@@ -169,12 +176,6 @@ public final class EntryApplier {
         }
         long commandStartNanos = System.nanoTime();
         markets.setDiskFull(entry.getDiskFull());
-        markets.setMemoryPressure(
-                switch (entry.getMemoryState()) {
-                    case MEMORY_OK -> MemoryPressure.NONE;
-                    case MEMORY_LOW -> MemoryPressure.HIGH;
-                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
-                });
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;

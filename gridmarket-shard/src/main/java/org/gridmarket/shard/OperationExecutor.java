@@ -76,13 +76,19 @@ final class OperationExecutor {
                             .setError("market '" + onMarket.marketId() + "' has left this shard")
                             .build();
                 }
-                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(
-                        message, markets.getQueries().getParameters().getSlotMillis());
-                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), subjects) : null;
+                long slotMillis = markets.getQueries().getParameters().getSlotMillis();
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message, slotMillis);
+                // A row that equals the present value undoes no change.
+                List<ChangeSubject> overwritten = batch.getTicket().getFromTimetable()
+                        ? ChangeSubjects.listSubjects(
+                                OperationCodec.encode(markets.getQueries().removeUnchangedValues(operation)),
+                                slotMillis)
+                        : subjects;
+                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), overwritten) : null;
                 if (conflict != null) {
                     return result.setSuperseded(true)
                             .setError(conflict)
-                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
+                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), overwritten))
                             .build();
                 }
                 markets.apply(operation);

@@ -207,6 +207,14 @@ public final class Capacity {
         requestedVersion++;
     }
 
+    public boolean isPublished(BaseLoad load) {
+        return publishedLoads.contains(load);
+    }
+
+    public int getScheduledLimitCount() {
+        return limits.getEntryCount();
+    }
+
     private LoadRange computeRequestedRange() {
         return publishedLoads.toRange(horizon.getClock().getMarketMillis());
     }

@@ -150,6 +150,10 @@ final class LimitSchedule {
                 .toList();
     }
 
+    int getEntryCount() {
+        return entries.size();
+    }
+
     void copyFrom(LimitSchedule other) {
         entries = other.entries;
         steps.clear();

@@ -27,6 +27,10 @@ final class PublishedLoads {
         return watts.getFirstPeriod() >= watts.getEndPeriod();
     }
 
+    boolean contains(BaseLoad load) {
+        return watts.getValue(load.startMillis() / BaseLoad.PERIOD_MILLIS) == load.watts();
+    }
+
     boolean isMissing(long millis) {
         return !isEmpty() && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
     }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
@@ -161,6 +162,31 @@ final class Book {
     }
 
     /** Makes the next pass over the queue consider the order's whole window. */
+    /**
+     * Returns how many fills the order may add to its schedule, which the workspace must hold. While memory is full, that is
+     * what admission has reserved: the fills that its undelivered energy takes at full power.
+     */
+    int countFreeFills(int order) {
+        Schedule schedule = workspace.schedule;
+        if (!isMemoryFull()) {
+            return Schedule.MAX_SIZE - schedule.size();
+        }
+        long energyWh = orders.getUnfilledWh(order);
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            energyWh += schedule.getEnergyWh(fill);
+        }
+        return (int) orders.estimateFillCount(order, energyWh, horizon) - schedule.getStoredCount();
+    }
+
+    /** Returns whether the order must wait for the gate of {@code slot}, because it has no {@linkplain #countFreeFills free fill}. */
+    boolean lacksFillMemory(int order, int slot) {
+        return isMemoryFull() && !horizon.hasReachedGate(slot) && countFreeFills(order) <= 0;
+    }
+
+    private boolean isMemoryFull() {
+        return horizon.getRules().getMemoryPressure() == MemoryPressure.CRITICAL;
+    }
+
     void markWindowImproved(int order, ScanPriority priority) {
         offers.markImproved(getFirstSlot(order), getEndSlot(order), priority);
     }

@@ -294,7 +294,7 @@ final class Crosser {
         book.readSchedule(order);
         book.workspace.homeBookings.load(book, order);
         book.workspace.homeBookings.assumeSiblingRelease(freedWatts);
-        return matcher.computeCrossableWatts(order, slot);
+        return book.lacksFillMemory(order, slot) ? 0 : matcher.computeCrossableWatts(order, slot);
     }
 
     /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */

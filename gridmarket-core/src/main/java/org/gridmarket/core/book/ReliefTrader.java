@@ -300,7 +300,8 @@ final class ReliefTrader implements ReliefExecutor {
                 trader.begin(order);
             }
             long remainingWh = maxWh;
-            int freeFillCount = Schedule.MAX_SIZE - book.workspace.schedule.size();
+            int freeFillCount =
+                    trading ? Schedule.MAX_SIZE - book.workspace.schedule.size() : book.countFreeFills(order);
             for (int index = 0; index < lots.size() && freeFillCount > 0; index++) {
                 ReliefLot lot = lots.get(index);
                 int row = selling ? Horizon.toOppositeRow(getRow(lot)) : getRow(lot);

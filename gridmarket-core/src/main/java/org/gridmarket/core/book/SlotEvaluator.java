@@ -67,7 +67,7 @@ final class SlotEvaluator {
             return Constraint.LIMIT_PRICE;
         }
         boolean limited = offers.isLimitedByAdvanceShare(row);
-        if (limited && deferred) {
+        if ((limited && deferred) || lacksFillMemory(slot)) {
             return Constraint.ADVANCE_SHARE;
         }
         if ((slot == firstSlot || slot == lastSlot)
@@ -77,6 +77,11 @@ final class SlotEvaluator {
         }
         cost += limited ? book.policy.computeShadowPrice(order, row) : 0;
         return Constraint.NONE;
+    }
+
+    /** The check of a named quote has counted the order's fills. */
+    boolean lacksFillMemory(int slot) {
+        return !namesQuote() && book.lacksFillMemory(order, slot);
     }
 
     boolean cannotReachMinimum(int slot, int row) {

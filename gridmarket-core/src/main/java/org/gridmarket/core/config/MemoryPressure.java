@@ -7,7 +7,7 @@ public enum MemoryPressure {
     /** Stops enrolment, and the devices that hold the most orders. Ordinary trading goes on. */
     HIGH(4),
 
-    /** Stops every new order, and every amendment that adds energy or fills. */
+    /** Stops every new order, and every amendment that adds energy or fills. An order books ahead only the fills that it has reserved. */
     CRITICAL(0);
 
     private final int maxOrdersPerDevice;

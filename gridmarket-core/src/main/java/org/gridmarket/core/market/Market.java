@@ -220,6 +220,10 @@ final class Market {
         applyForecastChange();
     }
 
+    Supply getSupply() {
+        return supply;
+    }
+
     void publishSupply(List<SlotSupply> slots) {
         if (!boundary.isRoot()) {
             throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");

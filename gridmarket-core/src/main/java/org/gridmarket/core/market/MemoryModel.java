@@ -9,6 +9,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.pricing.Supply;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that markets take. Books and devices are measured; journal/bug-43-heap-exhaustion.md calibrates the rest. */
@@ -22,7 +23,10 @@ public final class MemoryModel {
     /** Five arrays in the market and three in its parent, while the forecast is pending. */
     private static final long FORECAST_PERIOD_BYTES = 64;
 
-    /** The period that a forecast may always cover, since a market sells nothing in a gap. */
+    /** An entry, and its two steps in the requested and in the effective schedule. */
+    private static final long SCHEDULED_LIMIT_BYTES = 340;
+
+    /** The period that a forecast or supply may always cover, since a market sells nothing in a gap. */
     private static final Duration UNCONDITIONAL_FORECAST_LEAD = Duration.ofDays(7);
 
     private static final long MARKET_BYTES = 7400;
@@ -53,8 +57,23 @@ public final class MemoryModel {
         return estimateForecastGrowthBytes(null, loads, nowMillis);
     }
 
+    /** Returns the memory that base load or supply add to {@code market} beyond the next week, and 0 for another operation. */
+    static long estimateGrowthBytes(@Nullable Market market, Operation operation, long nowMillis) {
+        if (operation instanceof Operation.PublishSupply supply) {
+            return supply.slots().stream()
+                    .filter(slot -> slot.startMillis() > nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis())
+                    .mapToLong(slot -> market == null
+                            ? Supply.estimateBytes(slot.tranches())
+                            : Math.max(0, market.getSupply().estimateGrowthBytes(slot)))
+                    .sum();
+        }
+        return operation instanceof Operation.SetBaseLoad forecast
+                ? estimateForecastGrowthBytes(market, forecast.loads(), nowMillis)
+                : 0;
+    }
+
     /** Returns the memory that {@code loads} add beyond the stored forecast of {@code market} and the next week. */
-    static long estimateForecastGrowthBytes(@Nullable Market market, List<BaseLoad> loads, long nowMillis) {
+    private static long estimateForecastGrowthBytes(@Nullable Market market, List<BaseLoad> loads, long nowMillis) {
         long storedEndMillis =
                 market == null ? 0 : market.getBoundary().getLink().getOutgoingForecastEndMillis();
         long oldEndMillis = Math.max(storedEndMillis, nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis());
@@ -66,7 +85,9 @@ public final class MemoryModel {
 
     /** Includes the fills that queued orders have yet to receive. */
     static long estimateBytes(MarketParameters parameters, Market market) {
-        long forecastBytes = market.getBoundary().getLink().estimateForecastBytes();
+        long forecastBytes = market.getBoundary().getLink().estimateForecastBytes()
+                + market.getSupply().getAllocatedBytes()
+                + SCHEDULED_LIMIT_BYTES * market.getBoundary().getCapacity().getScheduledLimitCount();
         if (!(market.getAllocator() instanceof Feeder feeder)) {
             List<String> childIds = market.listChildIds();
             return estimateMarketBytes(parameters, childIds.size())

@@ -34,7 +34,9 @@ final class OperationHandler {
         } else {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
             market.saveForSnapshot();
+            long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
             applyToMarket(market, operation);
+            context.admittedForecastBytes += addedBytes;
             market.wake();
         }
     }
@@ -50,10 +52,7 @@ final class OperationHandler {
         } else if (operation instanceof Operation.RemoveDevices remove) {
             removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
-            long addedBytes =
-                    MemoryModel.estimateForecastGrowthBytes(market, baseLoad.loads(), context.clock.getMarketMillis());
             market.setBaseLoad(baseLoad.loads());
-            context.admittedForecastBytes += addedBytes;
         } else if (operation instanceof Operation.PublishSupply supply) {
             market.publishSupply(supply.slots());
         } else if (operation instanceof Operation.SetLimit limit) {

@@ -12,11 +12,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
@@ -105,11 +107,30 @@ public final class ShardQueries {
                             .filter(device -> markets.getDeviceIndex().find(device.id()) == DeviceIndex.ABSENT)
                             .count();
         }
+        return operation instanceof Operation.OnMarket change
+                ? MemoryModel.estimateGrowthBytes(markets.find(change.marketId()), change, getMarketMillis())
+                : 0;
+    }
+
+    /** Returns {@code operation} without the base load and the supply that equal the published values. */
+    public Operation removeUnchangedValues(Operation operation) {
         if (operation instanceof Operation.SetBaseLoad forecast) {
-            return MemoryModel.estimateForecastGrowthBytes(
-                    markets.find(forecast.marketId()), forecast.loads(), getMarketMillis());
+            Capacity capacity = markets.get(forecast.marketId()).getBoundary().getCapacity();
+            return new Operation.SetBaseLoad(
+                    forecast.marketId(),
+                    forecast.loads().stream()
+                            .filter(load -> !capacity.isPublished(load))
+                            .toList());
         }
-        return 0;
+        if (operation instanceof Operation.PublishSupply publication) {
+            Supply supply = markets.get(publication.marketId()).getSupply();
+            return new Operation.PublishSupply(
+                    publication.marketId(),
+                    publication.slots().stream()
+                            .filter(slot -> !supply.isPublished(slot))
+                            .toList());
+        }
+        return operation;
     }
 
     public long getQuoteVersion() {

@@ -172,6 +172,10 @@ public final class FillPrices {
         return part;
     }
 
+    int getPartCount() {
+        return cells.size() / STRIDE;
+    }
+
     void load(int[] source, int start, int end) {
         cells.clear();
         cells.addElements(0, source, start, end - start);

@@ -42,6 +42,11 @@ public final class Schedule {
         return size == MAX_SIZE;
     }
 
+    /** Returns the number of fills and of their parts, each of which takes the memory of a fill. */
+    public int getStoredCount() {
+        return size + prices.getPartCount();
+    }
+
     public long getStart(int fill) {
         return Integer.toUnsignedLong(cells[fill * STRIDE + START_SECOND]);
     }

@@ -19,9 +19,15 @@ import org.gridmarket.core.time.Horizon;
 
 /** The published tranches of a root. They take the place of a parent's signal: they open, price and bound each slot. */
 public final class Supply {
+    /** A map entry, its key and a list. */
+    private static final long SLOT_BYTES = 104;
+
+    private static final long TRANCHE_BYTES = 28;
+
     private final NavigableMap<Long, List<Tranche>> tranchesByStartMillis = new TreeMap<>();
     private final Boundary boundary;
     private final Horizon horizon;
+    private long allocatedBytes;
 
     public Supply(Boundary boundary) {
         this.boundary = boundary;
@@ -35,7 +41,28 @@ public final class Supply {
                         + " is not the start of a " + horizon.getSlotSeconds() / 60 + "-minute slot");
             }
         }
-        slots.forEach(slot -> tranchesByStartMillis.put(slot.startMillis(), slot.tranches()));
+        for (SlotSupply slot : slots) {
+            allocatedBytes += estimateGrowthBytes(slot);
+            tranchesByStartMillis.put(slot.startMillis(), slot.tranches());
+        }
+    }
+
+    public boolean isPublished(SlotSupply slot) {
+        return slot.tranches().equals(tranchesByStartMillis.get(slot.startMillis()));
+    }
+
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** Returns the memory that publishing {@code slot} adds, which is negative if it has fewer tranches than before. */
+    public long estimateGrowthBytes(SlotSupply slot) {
+        return estimateBytes(slot.tranches())
+                - estimateBytes(tranchesByStartMillis.getOrDefault(slot.startMillis(), List.of()));
+    }
+
+    public static long estimateBytes(List<Tranche> tranches) {
+        return tranches.isEmpty() ? 0 : SLOT_BYTES + TRANCHE_BYTES * tranches.size();
     }
 
     /** Opens and bounds every published slot, and sets the supply curves. */
@@ -43,7 +70,10 @@ public final class Supply {
         if (!boundary.isRoot()) {
             return;
         }
-        tranchesByStartMillis.headMap(horizon.getStartMillis(0)).clear();
+        while (tranchesByStartMillis.lowerKey(horizon.getStartMillis(0)) != null) {
+            allocatedBytes -=
+                    estimateBytes(tranchesByStartMillis.pollFirstEntry().getValue());
+        }
         BitSet changedRows = new BitSet();
         int[] firstTranches = new int[horizon.getSlotCount() + 1];
         IntArrayList prices = new IntArrayList();
@@ -84,5 +114,8 @@ public final class Supply {
                         new Tranche(0, 0),
                         tranche ->
                                 new Tranche(codec.transfer(tranche.price()), codec.transfer(tranche.quantityWatts()))));
+        allocatedBytes = tranchesByStartMillis.values().stream()
+                .mapToLong(Supply::estimateBytes)
+                .sum();
     }
 }

@@ -18,6 +18,8 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BookMemoryTest {
     private static final int SLOT_COUNT = 10;
@@ -47,9 +49,10 @@ class BookMemoryTest {
                 .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
     }
 
-    @Test
-    @ExpectedFailure("a queued order reserves only the fills that it needs at full power")
-    void estimateIncludesTheLowPowerFillsOfQueuedOrders() {
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "CRITICAL"})
+    @ExpectedFailure("one pass of the matcher can add more fills than the order has reserved")
+    void lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull(MemoryPressure laterPressure) {
         int slotCount = 40;
         long fillWatts = 100;
         String[] deviceIds =
@@ -73,6 +76,8 @@ class BookMemoryTest {
         }
         long queuedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
 
+        grid.getShards().get(0).getEngine().setMemoryPressure(MemoryPressure.CRITICAL);
+
         // Each step frees fillWatts, which one order takes in all its slots.
         for (long marginWatts = limitWatts - fillWatts; marginWatts >= 0; marginWatts -= fillWatts) {
             grid.apply(new Operation.SetMargin("feeder", marginWatts));
@@ -81,10 +86,18 @@ class BookMemoryTest {
 
         assertThat(queuedBytes)
                 .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
+
+        grid.getShards().get(0).getEngine().setMemoryPressure(laterPressure);
+        int lastSlot = laterPressure == MemoryPressure.NONE ? 1 : slotCount;
+        for (int slot = 1; slot <= slotCount; slot++) {
+            if (slot <= lastSlot) {
+                grid.advanceTo(TestGrid.toSlotMillis(slot));
+            }
+            assertThat(grid.getFlowWatts("feeder", slot)).as("slot %d", slot).isEqualTo(limitWatts);
+        }
     }
 
     @Test
-    @ExpectedFailure("MemoryModel omits the supply that a root stores for slots beyond the horizon")
     void admissionCountsSupplyBeyondTheHorizon() {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         List<SlotSupply> slots = IntStream.range(30 * 48, 90 * 48)
@@ -92,9 +105,12 @@ class BookMemoryTest {
                 .toList();
         Operation supply = new Operation.PublishSupply("feeder", slots);
         long admittedBytes = grid.getQueries("feeder").estimateAddedBytes(supply);
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
 
         grid.apply(supply);
 
+        assertThat(grid.getQueries("feeder").estimateMemoryBytes()).isEqualTo(emptyBytes + admittedBytes);
+        assertThat(grid.getQueries("feeder").estimateAddedBytes(supply)).isZero();
         assertThat(admittedBytes).isGreaterThanOrEqualTo((long) (Integer.BYTES + Long.BYTES) * slots.size());
     }
 

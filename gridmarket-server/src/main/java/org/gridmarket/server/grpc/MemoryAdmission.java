@@ -32,8 +32,10 @@ final class MemoryAdmission {
     /** Returns whether the constructor blocks on the shard's state. */
     static boolean needsState(List<OperationProto.Operation> operations) {
         return operations.stream()
-                .anyMatch(operation ->
-                        operation.hasAddMarket() || operation.hasEnrolDevices() || operation.hasSetBaseLoad());
+                .anyMatch(operation -> operation.hasAddMarket()
+                        || operation.hasEnrolDevices()
+                        || operation.hasSetBaseLoad()
+                        || operation.hasPublishSupply());
     }
 
     Optional<String> findRefusal(int index, OperationProto.Operation operation) {
@@ -51,7 +53,7 @@ final class MemoryAdmission {
         return describeRefusal(
                 requiredBytes > memory.getEnrolmentLimitBytes()
                         || leader.getReplica().getMemoryState() != MemoryState.MEMORY_OK,
-                operation.hasEnrolDevices() ? "devices" : "base load beyond the next week");
+                operation.hasEnrolDevices() ? "devices" : "supply or base load beyond the next week");
     }
 
     private static long estimateAddedBytes(ShardQueries queries, OperationProto.Operation operation) {
