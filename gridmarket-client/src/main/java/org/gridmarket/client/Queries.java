@@ -87,6 +87,12 @@ public final class Queries {
                 .thenApply(ShardState::parameters);
     }
 
+    /** Returns the slot length and the horizon, by parameter key. They are the only parameters that an aggregator may read. */
+    public CompletableFuture<Map<String, Long>> getSlotParameters(int shardId) {
+        return callShard(shardId, QueryServiceGrpc.getGetSlotParametersMethod(), Queries::createShardRequest)
+                .thenApply(parameters -> parameters.getValuesMap());
+    }
+
     /** Lists the markets of all shards. It fails if any shard has no leader. */
     public CompletableFuture<List<MarketOverview>> listMarkets() {
         return listFromAllShards(this::listMarkets, market -> market.node().id());

@@ -57,7 +57,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
 
     @Override
     public void listRunningMoves(ListRunningMovesRequest request, StreamObserver<ListRunningMovesResponse> observer) {
-        runOperatorCall(
+        runRead(
                 observer,
                 () -> ListRunningMovesResponse.newBuilder()
                         .addAllMoveIds(MoveChanges.listRunningMoves(cache.getView()).stream()
@@ -68,7 +68,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
 
     @Override
     public void getMove(GetMoveRequest request, StreamObserver<MoveStatus> observer) {
-        runOperatorCall(
+        runRead(
                 observer,
                 () -> MoveChanges.requireMarket(cache.getView(), request.getMarketId())
                         .getMove());
@@ -76,7 +76,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
 
     @Override
     public void listMarketLoads(ListMarketLoadsRequest request, StreamObserver<ListMarketLoadsResponse> observer) {
-        runOperatorCall(
+        runRead(
                 observer,
                 () -> shards.requireLeader(request.getShardId())
                         .getState()
@@ -85,7 +85,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
 
     @Override
     public void getCpuTimes(GetCpuTimesRequest request, StreamObserver<CpuTimes> observer) {
-        runOperatorCall(observer, () -> {
+        runRead(observer, () -> {
             CpuCores.Times times = CpuCores.readTimes();
             return CpuTimes.newBuilder()
                     .addAllCoreIds(times.coreIds())
@@ -130,9 +130,9 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
         return response.build();
     }
 
-    private <T> void runOperatorCall(StreamObserver<T> observer, Supplier<T> call) {
+    private <T> void runRead(StreamObserver<T> observer, Supplier<T> call) {
         Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
+            Caller.getCurrent().requireAllDevices();
             return CompletableFuture.supplyAsync(call, executor);
         });
     }

@@ -1,7 +1,9 @@
 package org.gridmarket.gateway.api;
 
 import java.math.RoundingMode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.market.Operation;
@@ -87,16 +89,26 @@ final class RequestBodies {
     }
 
     static List<BaseLoad> readLoads(Field list) {
+        Set<Long> startsMillis = new HashSet<>();
         return list.asList(element -> {
             Field start = element.asObject("start", "loadKw").get("start");
             long watts = readWatts(element.get("loadKw"), -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
-            return start.validate(() -> new BaseLoad(start.asTimeMillis(), watts));
+            return start.validate(() -> new BaseLoad(readUniqueStart(start, startsMillis), watts));
         });
     }
 
+    private static long readUniqueStart(Field start, Set<Long> earlierStartsMillis) {
+        long startMillis = start.asTimeMillis();
+        if (!earlierStartsMillis.add(startMillis)) {
+            throw start.reject("an earlier element has the same start");
+        }
+        return startMillis;
+    }
+
     static Operation.PublishSupply readSupply(String marketId, Field body) {
+        Set<Long> startsMillis = new HashSet<>();
         return new Operation.PublishSupply(
-                marketId, body.asObject("slots").get("slots").asList(RequestBodies::readSlotSupply));
+                marketId, body.asObject("slots").get("slots").asList(slot -> readSlotSupply(slot, startsMillis)));
     }
 
     static Operation.EnrolDevices readEnrolment(String feederId, Field body) {
@@ -126,8 +138,8 @@ final class RequestBodies {
                 new OrderTerms(side, energyWh, startMillis, deadlineMillis, maxWatts, level, limitPrice, minWatts));
     }
 
-    private static SlotSupply readSlotSupply(Field slot) {
-        long startMillis = slot.asObject("start", "tranches").get("start").asTimeMillis();
+    private static SlotSupply readSlotSupply(Field slot, Set<Long> earlierStartsMillis) {
+        long startMillis = readUniqueStart(slot.asObject("start", "tranches").get("start"), earlierStartsMillis);
         Field tranches = slot.get("tranches");
         return tranches.validate(() -> new SlotSupply(startMillis, tranches.asList(RequestBodies::readTranche)));
     }

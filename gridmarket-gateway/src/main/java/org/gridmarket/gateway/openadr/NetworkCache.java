@@ -43,10 +43,11 @@ final class NetworkCache {
             return CompletableFuture.completedFuture(cached);
         }
         return queries.getRoutingTable()
-                .thenCompose(table -> queries.getShard(table.getShardId(feederId)))
-                .thenApply(shard -> {
-                    slotParameters = shard.parameters();
-                    return shard.parameters();
+                .thenCompose(table -> queries.getSlotParameters(table.getShardId(feederId)))
+                .thenApply(MarketParameters::fromStoredValues)
+                .thenApply(parameters -> {
+                    slotParameters = parameters;
+                    return parameters;
                 });
     }
 

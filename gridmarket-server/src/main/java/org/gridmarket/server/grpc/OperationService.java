@@ -2,8 +2,11 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -97,6 +100,7 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
         MemoryAdmission admission = new MemoryAdmission(leader, host.getMarketMemory(), operations);
         for (OperationProto.Operation operation : operations) {
             Optional<String> error = findDuplicate(leader, operation, locations)
+                    .or(() -> findDuplicateStart(operation))
                     .or(() -> admission.findRefusal(batch.getOperationsCount(), operation));
             if (error.isPresent()) {
                 return offerBatch(leader, batch.build())
@@ -127,6 +131,19 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             }
         }
         return Optional.empty();
+    }
+
+    /** The engine lets the last value win, because the logs of earlier releases may hold such an operation. */
+    private static Optional<String> findDuplicateStart(OperationProto.Operation operation) {
+        Set<Long> startsMillis = new HashSet<>();
+        return Stream.concat(
+                        operation.getSetBaseLoad().getLoadsList().stream().map(OperationProto.BaseLoad::getStartMillis),
+                        operation.getPublishSupply().getSlotsList().stream()
+                                .map(OperationProto.SlotSupply::getStartMillis))
+                .dropWhile(startsMillis::add)
+                .findFirst()
+                .map(startMillis -> "market '" + operation.getMarketId() + "': start "
+                        + Instant.ofEpochMilli(startMillis) + " is listed twice");
     }
 
     /** Stored data of earlier releases may have a home on this feeder and on another. */

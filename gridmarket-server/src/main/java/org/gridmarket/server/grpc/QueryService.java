@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.QueuedPower;
@@ -27,6 +28,7 @@ import org.gridmarket.protocol.v1.ListMarketsResponse;
 import org.gridmarket.protocol.v1.ListSettlementRequest;
 import org.gridmarket.protocol.v1.ListSettlementResponse;
 import org.gridmarket.protocol.v1.MarketRequest;
+import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
 import org.gridmarket.protocol.v1.ShardRequest;
 import org.gridmarket.protocol.v1.SumQueuedPowerResponse;
@@ -47,10 +49,22 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
 
     @Override
     public void getShard(ShardRequest request, StreamObserver<GetShardResponse> observer) {
-        runner.runLinearizable(
-                request.getShardId(),
-                observer,
-                (caller, leader) -> leader.getState().query(QueryService::describeShard));
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            caller.requireAllDevices();
+            return leader.getState().query(QueryService::describeShard);
+        });
+    }
+
+    @Override
+    public void getSlotParameters(ShardRequest request, StreamObserver<OperationProto.MarketParameters> observer) {
+        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
+            OperationProto.MarketParameters.Builder response = OperationProto.MarketParameters.newBuilder();
+            for (Parameter parameter : List.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS)) {
+                response.putValues(
+                        parameter.getKey(), leader.getState().getParameters().get(parameter));
+            }
+            return response.build();
+        });
     }
 
     @Override

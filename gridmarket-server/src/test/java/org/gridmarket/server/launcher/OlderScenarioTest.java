@@ -14,6 +14,8 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.scenario.Scenario;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +71,15 @@ class OlderScenarioTest {
     }
 
     @Test
+    void halfHourThatIsListedTwiceIsRefused() {
+        long startMillis = TestClusters.CLOCK.startMillis();
+        Operation forecast = new Operation.SetBaseLoad(
+                "f", List.of(new BaseLoad(startMillis, 90_000), new BaseLoad(startMillis, 1000)));
+
+        assertThatThrownBy(client.getOperations().apply(forecast)::join).hasMessageContaining("is listed twice");
+    }
+
+    @Test
     void replacedBaseLoadFileIsRefused() throws IOException {
         assertThat(reloadScenario(80, FIRST_SUPPLY.formatted(50))).isTrue();
 
@@ -76,6 +87,20 @@ class OlderScenarioTest {
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("base_load.csv");
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsOnly(80_000L);
+    }
+
+    @Test
+    void loadIsIncompleteOnlyIfARowDiffersFromALaterChange() throws IOException {
+        long startMillis = TestClusters.CLOCK.startMillis() + BaseLoad.PERIOD_MILLIS;
+        client.getOperations()
+                .applyAll(List.of(
+                        new Operation.SetBaseLoad("f", List.of(new BaseLoad(startMillis, 1000))),
+                        new Operation.PublishSupply(
+                                "g", List.of(new SlotSupply(startMillis, List.of(new Tranche(7000, 100_000)))))))
+                .join();
+
+        assertThat(reloadScenario(1, FIRST_SUPPLY.formatted(70))).isTrue();
+        assertThat(reloadScenario(1, FIRST_SUPPLY.formatted(50))).isFalse();
     }
 
     @Test

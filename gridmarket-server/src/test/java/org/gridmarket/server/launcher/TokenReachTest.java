@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.awaitility.core.ConditionFactory;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
@@ -28,6 +29,8 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.ListRunningMovesRequest;
+import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.server.node.DataDirectory;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,30 @@ class TokenReachTest {
             assertThat(firstDeviceId.get()).isEqualTo("acme-ev");
             assertThat(TestClusters.placeOrder(aggregator, "acme2-ev", "north-1", "refused"))
                     .isNotInstanceOf(CommandResult.Decided.class);
+        }
+    }
+
+    @Test
+    void readOnlyTokenReadsMovesAndAnAggregatorReadsNoParameters() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            GridClient reader = TestClusters.createToken(
+                    operator, TokenScope.newBuilder().setName("reader").setRole(TokenScope.Role.READ_ONLY));
+            GridClient aggregator = TestClusters.createToken(
+                    operator,
+                    TokenScope.newBuilder()
+                            .setName("acme")
+                            .setRole(TokenScope.Role.AGGREGATOR)
+                            .addDeviceIdPrefixes("acme"));
+            List<Function<GridClient, CompletableFuture<?>>> reads = List.of(
+                    client -> client.getQueries().getParameters(),
+                    client -> client.callAnyNode(
+                            RebalancingGrpc.getListRunningMovesMethod(), ListRunningMovesRequest.getDefaultInstance()));
+
+            assertThat(reads).allSatisfy(read -> {
+                assertThat(read.apply(reader).join()).isNotNull();
+                assertThatThrownBy(read.apply(aggregator)::join).hasMessageContaining("is limited to its own devices");
+            });
         }
     }
 

@@ -583,6 +583,20 @@ class HttpApiTest {
     }
 
     @Test
+    void refusesAStartThatIsListedTwice() {
+        String start = "'start': '2030-01-16T09:00:00Z'";
+        String loads = "'baseLoad': [{" + start + ", 'loadKw': 90}, {" + start + ", 'loadKw': 1}]";
+        String slot = "{" + start + ", 'tranches': [{'pricePerMwh': 5, 'quantityKw': 400}]}";
+
+        assertThat(api.call(400, "POST", "/v1/markets/south-1/base-load", "{" + loads + "}")
+                        .toString())
+                .contains("baseLoad[1].start");
+        assertThat(api.call(400, "POST", "/v1/markets/gsp/supply", "{'slots': [" + slot + ", " + slot + "]}")
+                        .toString())
+                .contains("slots[1].start");
+    }
+
+    @Test
     void changesMarginBaseLoadAndSupply() throws InterruptedException {
         String start = "'start': '2030-01-16T07:00:00Z'";
         api.post("/v1/markets/south-1/margin", "{'marginKw': 10}");
