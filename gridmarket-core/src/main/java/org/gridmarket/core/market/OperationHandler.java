@@ -26,7 +26,7 @@ final class OperationHandler {
         deviceIndex = markets.getDeviceIndex();
     }
 
-    void apply(Operation operation) {
+    boolean apply(Operation operation) {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
         } else if (operation instanceof Operation.AddMarket addMarket) {
@@ -35,13 +35,16 @@ final class OperationHandler {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
             market.saveForSnapshot();
             long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
-            applyToMarket(market, operation);
+            if (!applyToMarket(market, operation)) {
+                return false;
+            }
             context.admittedForecastBytes += addedBytes;
             market.wake();
         }
+        return true;
     }
 
-    private void applyToMarket(Market market, Operation operation) {
+    private boolean applyToMarket(Market market, Operation operation) {
         if (operation instanceof Operation.OpenMarket) {
             market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
@@ -50,7 +53,7 @@ final class OperationHandler {
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            removeDevices(market, remove.deviceIds());
+            return removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             market.setBaseLoad(baseLoad.loads());
         } else if (operation instanceof Operation.PublishSupply supply) {
@@ -65,6 +68,7 @@ final class OperationHandler {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange();
         }
+        return true;
     }
 
     private void configure(MarketParameters parameters) {
@@ -156,7 +160,7 @@ final class OperationHandler {
         }
     }
 
-    private void removeDevices(Market market, List<String> deviceIds) {
+    private boolean removeDevices(Market market, List<String> deviceIds) {
         Feeder feeder = requireFeeder(market);
         for (String deviceId : deviceIds) {
             int location = deviceIndex.find(deviceId);
@@ -165,8 +169,17 @@ final class OperationHandler {
                         + market.getNode().id() + "'");
             }
         }
-        deviceIds.forEach(
-                deviceId -> feeder.getEnrolment().setRemoved(DeviceIndex.getRow(deviceIndex.find(deviceId)), true));
+        List<Integer> rows = deviceIds.stream()
+                .map(deviceId -> DeviceIndex.getRow(deviceIndex.find(deviceId)))
+                .toList();
+        boolean deferred = false;
+        for (int row : rows) {
+            deferred |= feeder.getEnrolment().deferRemoval(row);
+        }
+        if (!deferred) {
+            rows.forEach(row -> feeder.getEnrolment().setRemoved(row, true));
+        }
+        return !deferred;
     }
 
     private static Feeder requireFeeder(Market market) {
