@@ -19,6 +19,10 @@ final class CommandQueue {
     /** More than a shard queues, so that an overload gets a retry-after instead of waiting here unseen. */
     static final int MAX_BATCHES_IN_FLIGHT = 512;
 
+    // The range of the window after a retry-after. The shard would refuse most of a larger one again.
+    static final int MIN_RETRY_WINDOW_BATCHES = 4;
+    static final int MAX_RETRY_WINDOW_BATCHES = 16;
+
     /** Commands that travel together. */
     static final class Batch {
         final List<PendingCommand> commands = new ArrayList<>();
@@ -49,6 +53,9 @@ final class CommandQueue {
     private int rejectedCount;
     private long lastBatchId;
 
+    /** The limit on the batches in flight. After an overload it grows by one per round trip, until the backlog has been sent. */
+    private double windowBatches = MAX_BATCHES_IN_FLIGHT;
+
     /** Adds a command, and returns whether it started or filled a batch. */
     boolean add(PendingCommand command) {
         Batch batch = unsent.peekLast();
@@ -69,7 +76,7 @@ final class CommandQueue {
     }
 
     boolean canSend() {
-        return !unsent.isEmpty() && rejectedCount == 0 && sent.size() < MAX_BATCHES_IN_FLIGHT;
+        return !unsent.isEmpty() && rejectedCount == 0 && sent.size() < (int) windowBatches;
     }
 
     /** Returns whether the next batch can grow no further. */
@@ -100,10 +107,22 @@ final class CommandQueue {
         return rejectedCount > 0 && sent.stream().anyMatch(other -> other.rejected && other.id < batch.id);
     }
 
+    /** Ends the flight of {@code batch}, which got a retry-after and will be sent again, and halves the window once per retry. */
+    void finishRefused(Batch batch) {
+        if (rejectedCount == 0) {
+            windowBatches = Math.max(MIN_RETRY_WINDOW_BATCHES, Math.min(MAX_RETRY_WINDOW_BATCHES, windowBatches / 2));
+        }
+        finish(batch, batch.getUnexpired());
+    }
+
     /** Ends the flight of {@code batch}. {@code retries}, a subset of its commands, will be sent again in their turn. */
     void finish(Batch batch, List<PendingCommand> retries) {
         if (retries.isEmpty()) {
             sent.remove(batch);
+            boolean hasBacklog = rejectedCount > 0 || isNextBatchComplete();
+            windowBatches = hasBacklog
+                    ? Math.min(MAX_BATCHES_IN_FLIGHT, windowBatches + 1 / windowBatches)
+                    : MAX_BATCHES_IN_FLIGHT;
         } else {
             List<PendingCommand> kept = List.copyOf(retries);
             batch.commands.clear();

@@ -336,7 +336,7 @@ final class ShardStream {
         group.countOverloadRefusals(batch.commands.size());
         if (connections.getOptions().retriesOverload) {
             pacer.recordOverload(overloaded.getRetryAfterMillis(), System.nanoTime());
-            queue.finish(batch, batch.getUnexpired());
+            queue.finishRefused(batch);
         } else {
             List<PendingCommand> refused = new ArrayList<>(batch.getUnexpired());
             List<PendingCommand> cancels = new ArrayList<>();
