@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.shard.clock.ManualTime;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Drives a sequencer on virtual time, against a log that applies 50,000 commands a second. */
 class SequencerTest {
     private static final long COMMAND_NANOS = 20_000;
+    private static final long MESSAGE_NANOS = 1_000_000;
     private static final int COMMAND_BYTES = 45;
     private static final long COMMIT_MILLIS = 3;
 
@@ -129,6 +131,21 @@ class SequencerTest {
     }
 
     @Test
+    void leavesMostOfTheCoreToALaggingFollowerWithoutDelayingTicks() {
+        log.excessLagEntries = 500;
+        for (int second = 0; second < 10; second++) {
+            offerBatch("single", 1);
+            runLoad(1000, 500);
+        }
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(log.appliedCommandCount * COMMAND_NANOS))
+                .isBetween(1500L, 3000L);
+        assertThat(refusalCounts).containsOnlyKeys("herd");
+        assertThat(log.maxQuoteAgeMillis).isLessThan(500);
+        assertThat(maxLatencyMillis.get("single")).isLessThan(750);
+    }
+
+    @Test
     void answersCommandsBeforeALongTick() {
         log.cpuUtilization = 0.9;
         log.tickCostMillis = 25;
@@ -154,6 +171,29 @@ class SequencerTest {
     }
 
     @Test
+    void keepsTheBacklogShortWhileMessagesArriveFasterThanTheyApply() {
+        log.tickCostMillis = 100;
+        runMessageLoad(20, 300);
+        maxLatencyMillis.clear();
+        log.maxQuoteAgeMillis = 0;
+        log.maxBacklogMillis = 0;
+        runMessageLoad(120, 300);
+
+        assertThat(log.maxBacklogMillis).isLessThan(600);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(1000);
+        assertThat(maxLatencyMillis.get("herd")).isLessThan(1000);
+        assertThat(refusalCounts).isEmpty();
+    }
+
+    @Test
+    void pipelinesShortTicksWhileTheyCommitSlowly() {
+        log.commitMillis = 600;
+        runMessageLoad(40, 10);
+
+        assertThat(log.maxQuoteAgeMillis).isLessThan(1000);
+    }
+
+    @Test
     void failsQueuedBatchesWhenStopped() {
         CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
         sequencer.offerCommands("single", ScopedCommandBatch.getDefaultInstance(), 1, outcome);
@@ -163,6 +203,18 @@ class SequencerTest {
 
         assertThat(outcome).isCompletedExceptionally();
         assertThat(log.entryCount).isZero();
+    }
+
+    /** Offers one message on each of {@code linkCount} links per tick interval of their sender. */
+    private void runMessageLoad(int tickCount, int linkCount) {
+        MessageBatch.Builder batch = MessageBatch.newBuilder();
+        for (int link = 0; link < linkCount; link++) {
+            batch.addMessagesBuilder().setSenderId("feeder-" + link).setRecipientId("substation");
+        }
+        for (int tick = 0; tick < tickCount; tick++) {
+            sequencer.offerMessages(batch.build());
+            runLoad(250, 1);
+        }
     }
 
     private void runLoad(int durationMillis, int commandsPerMilli) {
@@ -219,6 +271,9 @@ class SequencerTest {
         private long tickMillis = time.getMonotonicMillis();
         private long maxQuoteAgeMillis;
         private int entryCount;
+        private long maxBacklogMillis;
+        private long excessLagEntries;
+        private long appliedCommandCount;
         private long tickCostMillis;
         private long commitMillis = COMMIT_MILLIS;
         private final RoundClock roundClock = new RoundClock();
@@ -228,6 +283,11 @@ class SequencerTest {
         public Rounds getRounds() {
             roundClock.update(cpuUtilization, time.getMonotonicMillis(), time.getMonotonicNanos());
             return roundClock.getRounds();
+        }
+
+        @Override
+        public long getExcessLagEntries() {
+            return excessLagEntries;
         }
 
         @Override
@@ -241,13 +301,22 @@ class SequencerTest {
             busyUntilNanos = Math.max(busyUntilNanos, committedNanos)
                     + 1
                     + getTickNanos(proposal)
+                    + getMessageNanos(proposal)
                     + proposal.commandCount * COMMAND_NANOS;
             proposalsByAppliedNanos.put(busyUntilNanos, proposal);
             entryCount++;
+            maxBacklogMillis =
+                    Math.max(maxBacklogMillis, TimeUnit.NANOSECONDS.toMillis(busyUntilNanos - committedNanos));
         }
 
         private long getTickNanos(Proposal proposal) {
             return proposal.entry.getTick() ? TimeUnit.MILLISECONDS.toNanos(tickCostMillis) : 0;
+        }
+
+        private long getMessageNanos(Proposal proposal) {
+            return proposal.entry.getMessageBatchesList().stream()
+                    .mapToLong(batch -> batch.getMessagesCount() * MESSAGE_NANOS)
+                    .sum();
         }
 
         void applyDueEntries() {
@@ -255,6 +324,7 @@ class SequencerTest {
             while (proposalsByAppliedNanos.floorKey(time.getMonotonicNanos()) != null) {
                 Proposal proposal = proposalsByAppliedNanos.pollFirstEntry().getValue();
                 tickMillis = proposal.entry.getTick() ? proposal.entry.getMonotonicMillis() : tickMillis;
+                appliedCommandCount += proposal.commandCount;
                 List<BatchOutcome> outcomes = Collections.nCopies(proposal.entry.getCommandBatchesCount(), null);
                 proposal.complete(new EntryOutcome(
                         null,
@@ -263,7 +333,8 @@ class SequencerTest {
                         outcomes,
                         null,
                         getTickNanos(proposal),
-                        proposal.commandCount * COMMAND_NANOS));
+                        proposal.commandCount * COMMAND_NANOS,
+                        getMessageNanos(proposal)));
             }
         }
     }

@@ -27,6 +27,10 @@ final class CpuMeter {
         sampledCpuNanos = cpuNanos;
     }
 
+    int getCoreCount() {
+        return coreCount;
+    }
+
     /** Returns a value from 0 to about 1. */
     double getUtilization() {
         return utilization;

@@ -153,11 +153,13 @@ public final class EntryApplier {
     }
 
     private EntryOutcome applyInputs(long index, LogEntry entry) {
+        long messageStartNanos = System.nanoTime();
         for (MessageBatch batch : entry.getMessageBatchesList()) {
             if (guard.admitNext()) {
                 markets.deliver(MessageRouter.decodeMessages(batch));
             }
         }
+        long priceRoundNanos = System.nanoTime() - messageStartNanos;
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
         entry.getOperationBatchesList()
                 .forEach(batch -> operationResults.add(operationExecutor.execute(batch, recoveryCount)));
@@ -180,6 +182,7 @@ public final class EntryApplier {
         long commandNanos = System.nanoTime() - commandStartNanos;
         if (!batchOutcomes.isEmpty() && guard.admitNext()) {
             markets.advancePriceRound();
+            priceRoundNanos += System.nanoTime() - commandStartNanos - commandNanos;
         }
         handoff.settleEndedSlots();
         output.finishEntry();
@@ -192,7 +195,8 @@ public final class EntryApplier {
                 batchOutcomes,
                 stateHash,
                 commandStartNanos - tickStartNanos,
-                commandNanos);
+                commandNanos,
+                priceRoundNanos);
     }
 
     /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */

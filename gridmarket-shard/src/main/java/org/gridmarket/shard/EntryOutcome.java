@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateHash the hash after this entry, if the entry is a checkpoint
  * @param tickNanos the real time that the tick took, which paces later entries and never enters the state
  * @param commandNanos the same for the commands
+ * @param priceRoundNanos the same for the messages, and for the scans that follow the commands
  */
 public record EntryOutcome(
         RecordBuffer records,
@@ -22,7 +23,8 @@ public record EntryOutcome(
         List<BatchOutcome> batchOutcomes,
         @Nullable StateHash stateHash,
         long tickNanos,
-        long commandNanos) {
+        long commandNanos,
+        long priceRoundNanos) {
 
     public int getCommandCount() {
         return batchOutcomes.stream().mapToInt(BatchOutcome::commandCount).sum();

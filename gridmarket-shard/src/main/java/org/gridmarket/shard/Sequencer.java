@@ -53,8 +53,7 @@ final class Sequencer {
     private final SuspensionDetector suspensions;
     private final ScheduledExecutorService scheduler;
     private final BatchingPolicy policy = new BatchingPolicy();
-    private final ByteBoundedQueue<MessageBatch> messages =
-            new ByteBoundedQueue<>(QUEUE_BYTES, MessageBatch::getSerializedSize);
+    private final MessageQueue messages = new MessageQueue(QUEUE_BYTES);
     private final ByteBoundedQueue<OperationRequest> operations =
             new ByteBoundedQueue<>(QUEUE_BYTES, request -> request.batch().getSerializedSize());
     private final CommandQueue commands = new CommandQueue();
@@ -65,9 +64,12 @@ final class Sequencer {
     private long nextTickNanos;
     private long lastBatchNanos;
     private long retryNanos;
+    private long commandResumeNanos;
     private int inFlightEntryCount;
     private int inFlightCommandCount;
     private int inFlightOperationBatchCount;
+    private int inFlightMessageBatchCount;
+    private int inFlightTickCount;
     private boolean tickDeferred;
     private boolean stopped;
 
@@ -80,6 +82,11 @@ final class Sequencer {
         }
 
         Rounds getRounds();
+
+        /** Returns the most entries by which another replica that needs this leader's core exceeds its tolerated lag. */
+        default long getExcessLagEntries() {
+            return 0;
+        }
 
         default MemoryState getMemoryState() {
             return MemoryState.MEMORY_OK;
@@ -122,7 +129,7 @@ final class Sequencer {
     }
 
     synchronized boolean offerMessages(MessageBatch batch) {
-        return recordOffer(!stopped && messages.offer(batch));
+        return recordOffer(!stopped && messages.offerBatch(batch));
     }
 
     synchronized boolean offerOperations(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {
@@ -173,15 +180,25 @@ final class Sequencer {
         submissions.forEach(submission -> submission.outcome().completeExceptionally(cause));
     }
 
-    synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
+    void onApplied(Proposal proposal, EntryOutcome outcome) {
+        // Reading the status of other replicas takes their locks.
+        recordOutcome(proposal, outcome, proposal.commandCount > 0 ? environment.getExcessLagEntries() : 0);
+    }
+
+    private synchronized void recordOutcome(Proposal proposal, EntryOutcome outcome, long excessLagEntries) {
         policy.recordLatency(time.getMonotonicNanos()
                 - (proposal.entry.getMonotonicMillis() - suspensions.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
                 - outcome.commandNanos());
+        policy.recordPriceRoundCost(outcome.priceRoundNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
         }
         if (proposal.commandCount > 0) {
             policy.recordCost(proposal.commandCount, outcome.commandNanos());
+            long nowNanos = time.getMonotonicNanos();
+            commandResumeNanos = nowNanos
+                    + BatchingPolicy.extendCommandPause(
+                            commandResumeNanos - nowNanos, outcome.commandNanos(), excessLagEntries);
         }
         countInFlight(proposal, -1);
     }
@@ -198,6 +215,8 @@ final class Sequencer {
         inFlightEntryCount += sign;
         inFlightCommandCount += sign * proposal.commandCount;
         inFlightOperationBatchCount += sign * proposal.entry.getOperationBatchesCount();
+        inFlightMessageBatchCount += sign * proposal.entry.getMessageBatchesCount();
+        inFlightTickCount += proposal.entry.getTick() ? sign : 0;
         scheduleNextEntry();
     }
 
@@ -216,16 +235,31 @@ final class Sequencer {
         return inFlightOperationBatchCount == 0 ? ENTRY_OPERATION_BYTES : 0;
     }
 
+    private long getMessageByteLimit() {
+        return inFlightMessageBatchCount > 0 && policy.isPriceRoundLong() ? 0 : ENTRY_MESSAGE_BYTES;
+    }
+
+    private long getTickDueNanos() {
+        return inFlightTickCount > 0 && policy.isPriceRoundLong() ? NEVER : nextTickNanos;
+    }
+
+    private long computeCommandDueNanos() {
+        if (commands.isEmpty() || getCommandLimit() <= 0) {
+            return NEVER;
+        }
+        boolean isFull = commands.getCommandCount() >= policy.getEntryCommandLimit();
+        return Math.max(commandResumeNanos, isFull ? lastBatchNanos : nextEntryNanos);
+    }
+
     private long computeDueNanos() {
         if (stopped || inFlightEntryCount >= MAX_ENTRIES_IN_FLIGHT_WITH_TICKS) {
             return NEVER;
         }
-        boolean hasCommands = !commands.isEmpty() && getCommandLimit() > 0;
-        boolean hasInput = hasCommands || !messages.isEmpty() || (!operations.isEmpty() && getOperationByteLimit() > 0);
-        long dueNanos = Math.max(nextTickNanos, nextEntryNanos);
-        if (hasInput && inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
-            boolean isFull = hasCommands && commands.getCommandCount() >= policy.getEntryCommandLimit();
-            dueNanos = isFull ? lastBatchNanos : nextEntryNanos;
+        boolean hasMessages = !messages.isEmpty() && getMessageByteLimit() > 0;
+        boolean hasInput = hasMessages || (!operations.isEmpty() && getOperationByteLimit() > 0);
+        long dueNanos = Math.max(getTickDueNanos(), nextEntryNanos);
+        if (inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {
+            dueNanos = Math.min(hasInput ? nextEntryNanos : dueNanos, computeCommandDueNanos());
         }
         return Math.max(dueNanos, retryNanos);
     }
@@ -267,7 +301,7 @@ final class Sequencer {
             return null;
         }
         // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
-        boolean isTickDue = nowNanos >= nextTickNanos;
+        boolean isTickDue = nowNanos >= getTickDueNanos();
         tickDeferred = isTickDue && !tickDeferred && !commands.isEmpty() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
         nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(environment.getRounds(), nowNanos);
@@ -283,7 +317,7 @@ final class Sequencer {
                 .setMemoryState(environment.getMemoryState())
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(toStampMillis(nowNanos))
-                .addAllMessageBatches(messages.take(ENTRY_MESSAGE_BYTES));
+                .addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));
         if (hasTick) {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();
@@ -302,7 +336,8 @@ final class Sequencer {
             entry.setTick(
                     entry.getTick() || ShardHandoff.needsTick(request.batch().getHandoffStep()));
         }
-        List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
+        List<Submission> submissions =
+                commands.take(nowNanos < commandResumeNanos ? 0 : getCommandLimit(), ENTRY_COMMAND_BYTES);
         submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
         return new Proposal(
                 this,
