@@ -160,11 +160,13 @@ public final class EntryApplier {
                     case MEMORY_LOW -> MemoryPressure.HIGH;
                     case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
                 });
+        long messageStartNanos = System.nanoTime();
         for (MessageBatch batch : entry.getMessageBatchesList()) {
             if (guard.admitNext()) {
                 markets.deliver(MessageRouter.decodeMessages(batch));
             }
         }
+        long priceRoundNanos = System.nanoTime() - messageStartNanos;
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
         entry.getOperationBatchesList()
                 .forEach(batch -> operationResults.add(operationExecutor.execute(batch, recoveryCount)));
@@ -181,6 +183,7 @@ public final class EntryApplier {
         long commandNanos = System.nanoTime() - commandStartNanos;
         if (!batchOutcomes.isEmpty() && guard.admitNext()) {
             markets.advancePriceRound();
+            priceRoundNanos += System.nanoTime() - commandStartNanos - commandNanos;
         }
         handoff.settleEndedSlots();
         output.finishEntry();
@@ -193,7 +196,8 @@ public final class EntryApplier {
                 batchOutcomes,
                 stateHash,
                 commandStartNanos - tickStartNanos,
-                commandNanos);
+                commandNanos,
+                priceRoundNanos);
     }
 
     /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */
