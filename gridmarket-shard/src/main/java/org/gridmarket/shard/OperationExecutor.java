@@ -76,16 +76,27 @@ final class OperationExecutor {
                             .setError("market '" + onMarket.marketId() + "' has left this shard")
                             .build();
                 }
-                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(
-                        message, markets.getQueries().getParameters().getSlotMillis());
-                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), subjects) : null;
+                long slotMillis = markets.getQueries().getParameters().getSlotMillis();
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message, slotMillis);
+                // A row that equals the present value undoes no change.
+                List<ChangeSubject> overwritten = batch.getTicket().getFromTimetable()
+                        ? ChangeSubjects.listSubjects(
+                                OperationCodec.encode(markets.getQueries().removeUnchangedValues(operation)),
+                                slotMillis)
+                        : subjects;
+                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), overwritten) : null;
                 if (conflict != null) {
                     return result.setSuperseded(true)
                             .setError(conflict)
-                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
+                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), overwritten))
                             .build();
                 }
-                markets.apply(operation);
+                if (!markets.apply(operation)) {
+                    // As for a deferred command, the response to a move makes every client retry.
+                    return result.setMarketMoved(true)
+                            .setError("a relief trade has locked an order of a device that the operation removes")
+                            .build();
+                }
                 output.onOperation(operation, bytes);
                 record.addAllSubjects(subjects);
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {
