@@ -11,8 +11,10 @@
 | `OVERLOAD` 775, 5349, 6035 | An order requested power for a fill that its energy or limit price kept below a raised minimum | It requests nothing. `ProgressChecker` had expected that impossible fill |
 | `STANDARD` 870 | None in the engine. Turns of 642 W took 3.5 s each between shards, one message a tick, and ended just after the checker's 60 s | None. The timeout is unchanged |
 
-One later seed is open, and an expected failure in `FailingSeedsTest`. A sell requests nothing in the running slot. It is not traced: the price floor
-of its home's delivered buy is suspected, which would make it an error of the checker.
+Seeds 1 to 25,000 of each workload then had seven failures on commit `2570d65b`.
 
-Seeds 1 to 25,000 of each workload have six more untraced failures on commit `2570d65b`'s engine. Headroom is idle in the running slot in `STANDARD` 6001,
-`MINIMUM_POWER` 10367 and 11490, and `TIGHT` 8031 and 14514. `STANDARD` 6429 fails `CUT_OFF_FEEDER_TRADES`.
+| Seeds | Cause | Fix |
+|---|---|---|
+| `STANDARD` 6001 and 6591, `MINIMUM_POWER` 11490, `TIGHT` 8031 and 14514 | None in the engine. A delivered opposite fill of the home had crossed a tranche edge. Its best price limits the order, and `ProgressChecker` took its mean price | The checker derives the two prices from the amount and the publications. `ProgressCheckerTest` has the case |
+| `MINIMUM_POWER` 10367 | An order with a limit price used up its feeder's small slice after each round, so the curve never counted it. It got only a share of the spare headroom per round | An order that waits for depth requests headroom, below all ranks |
+| `STANDARD` 6429 | An idle parent did not notice that its link had timed out. Its feeder still waited for a round in a suspended slot, and queued a command that it could fill | A parent with a stale link reports at each heartbeat, which tells its children |

@@ -8,7 +8,7 @@ public final class RankHistogram {
     /** Ranks from this one up never share a band with lower ones. */
     public static final int PRIORITY_RANK = 1 << 30;
 
-    /** The rank of a release that waits for headroom. */
+    /** The rank of a release that waits for headroom. It has a band of its own. */
     public static final int RELEASE_RANK = Integer.MAX_VALUE;
 
     /** Up to this size, an insertion into the sorted arrays is cheaper than one sort at the end. */
@@ -130,7 +130,8 @@ public final class RankHistogram {
             long rankSum = 0;
             if (remainingWatts > 0) {
                 long goalWatts = size - index <= band + 1 ? 1 : Math.max(1, remainingWatts / (band + 1));
-                int lowestRank = band > 0 && ranks[index] >= PRIORITY_RANK ? PRIORITY_RANK : 0;
+                int priorityRank = ranks[index] == RELEASE_RANK ? RELEASE_RANK : PRIORITY_RANK;
+                int lowestRank = band > 0 && ranks[index] >= priorityRank ? priorityRank : 0;
                 for (; bandWatts < goalWatts && ranks[index] >= lowestRank; index++) {
                     long takenWatts = Math.min(watts[index], remainingWatts - bandWatts);
                     bandWatts += takenWatts;

@@ -45,9 +45,6 @@ final class Crosser {
     /** The trades of the running step. It outlives no input. */
     private int stepTradeCount;
 
-    /** A pending release of {@code watts} of an order's {@code heldWatts}. */
-    private record Release(int order, int heldWatts, int watts) {}
-
     Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
         this.book = book;
         this.trader = trader;
@@ -161,15 +158,11 @@ final class Crosser {
 
     /** Crosses groups of opposite releases whose minimum powers match in no pair. The headroom takes their difference. */
     private void crossReleases(RankedOrders candidates, int slot, long start) {
-        List<Release> buys = new ArrayList<>();
-        List<Release> sells = new ArrayList<>();
+        List<Reduction> buys = new ArrayList<>();
+        List<Reduction> sells = new ArrayList<>();
         for (int index = 0; index < candidates.size(); index++) {
             int order = candidates.get(index);
-            int watts = (int) computeReleasedWatts(order, start);
-            if (watts > 0) {
-                (orders.getDirection(order) == Direction.IMPORT ? buys : sells)
-                        .add(new Release(order, schedule.getReliefWatts(start), watts));
-            }
+            releaser.collectRelease(order, start, orders.getDirection(order) == Direction.IMPORT ? buys : sells);
         }
         if (Math.max(buys.size(), sells.size()) > MAX_TRADES_PER_STEP) {
             int oldTradeCount = stepTradeCount;
@@ -183,16 +176,16 @@ final class Crosser {
         crossGroups(buys, sells, slot, start);
     }
 
-    private static List<Release> limitToStep(List<Release> releases) {
+    private static List<Reduction> limitToStep(List<Reduction> releases) {
         return releases.subList(0, Math.min(releases.size(), MAX_TRADES_PER_STEP));
     }
 
-    private void crossGroups(List<Release> buys, List<Release> sells, int slot, long start) {
+    private void crossGroups(List<Reduction> buys, List<Reduction> sells, int slot, long start) {
         long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
         long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
-        long sellWatts = sumReleasableWatts(sells, Long.MAX_VALUE);
+        long sellWatts = Reduction.sumWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
-            long buyWatts = sumReleasableWatts(buys, sellWatts + freeExportWatts);
+            long buyWatts = Reduction.sumWatts(buys, sellWatts + freeExportWatts);
             if (sellWatts <= buyWatts + freeImportWatts
                     && buyWatts > 0
                     && awaitDepth(sells.get(0).order(), slot, start, sellWatts - buyWatts)) {
@@ -206,8 +199,23 @@ final class Crosser {
                 releaseGroup(sells, start, sellWatts, buyWatts);
                 return;
             }
-            sellWatts = sumReleasableWatts(sells, buyWatts + freeImportWatts);
+            sellWatts = Reduction.sumWatts(sells, buyWatts + freeImportWatts);
         }
+    }
+
+    /** Returns the least headroom that this search finds for a group of {@code releases} to cross with opposite ones, or 0. */
+    static long computeMinHeadroomWatts(List<Reduction> releases, List<Reduction> oppositeReleases) {
+        long minWatts = 0;
+        long groupWatts = Reduction.sumWatts(releases, Long.MAX_VALUE);
+        for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS; step++) {
+            long oppositeWatts = Reduction.sumWatts(oppositeReleases, groupWatts);
+            if (oppositeWatts == 0 || oppositeWatts == groupWatts) {
+                break;
+            }
+            minWatts = minWatts == 0 ? groupWatts - oppositeWatts : Math.min(minWatts, groupWatts - oppositeWatts);
+            groupWatts = Reduction.sumWatts(releases, oppositeWatts + minWatts - 1);
+        }
+        return minWatts;
     }
 
     /** Returns whether the groups wait, because their difference of {@code importWatts} trades on the slice. */
@@ -221,31 +229,15 @@ final class Crosser {
         return waiting;
     }
 
-    /** Takes releases in order while they fit. The result, passed as {@code maxWatts}, selects the same ones. */
-    private long sumReleasableWatts(List<Release> releases, long maxWatts) {
-        long watts = 0;
-        for (Release release : releases) {
-            watts += computeReleasableWatts(release, maxWatts - watts);
-        }
-        return watts;
-    }
-
-    private int computeReleasableWatts(Release release, long maxWatts) {
-        int watts = (int) Math.min(release.watts(), maxWatts);
-        return orders.isBelowMinimum(release.order(), release.heldWatts() - watts)
-                ? Math.max(0, release.heldWatts() - orders.getMinWatts(release.order()))
-                : watts;
-    }
-
     /**
      * Releases the first {@code crossedWatts} of a group of {@code groupWatts}. The last of those orders takes the rest of its
      * part from the headroom, so the opposite group must be released first. Later orders are left to the {@link Releaser}.
      */
-    private void releaseGroup(List<Release> releases, long start, long groupWatts, long crossedWatts) {
+    private void releaseGroup(List<Reduction> releases, long start, long groupWatts, long crossedWatts) {
         long releasedWatts = 0;
         for (int index = 0; releasedWatts < crossedWatts; index++) {
             int order = releases.get(index).order();
-            int watts = computeReleasableWatts(releases.get(index), groupWatts - releasedWatts);
+            int watts = releases.get(index).limitWatts(groupWatts - releasedWatts);
             if (watts > 0) {
                 int surplusWatts = (int) Math.max(0, releasedWatts + watts - crossedWatts);
                 release(order, start, watts - surplusWatts, surplusWatts);
@@ -259,13 +251,13 @@ final class Crosser {
         int releasing = firstSibling;
         int queued = firstSibling;
         while (releasing != OrderTable.NONE && queued != OrderTable.NONE) {
-            long releasedWatts = computeReleasedWatts(releasing, start);
+            long releasedWatts = releaser.computePendingWatts(releasing, start);
             if (releasedWatts == 0) {
                 releasing = orders.getNextSibling(releasing);
                 continue;
             }
             int sign = orders.getDirection(queued).getSign();
-            int watts = computeReleasedWatts(queued, start) > 0
+            int watts = releaser.computePendingWatts(queued, start) > 0
                     ? 0
                     : (int) Math.min(releasedWatts, computeAddedWatts(queued, slot, (int) releasedWatts));
             boolean crosses = watts > 0
@@ -292,21 +284,9 @@ final class Crosser {
 
     /** Returns the signed change in import, from {@code start} to the slot's end, that the order waits to make. */
     private long computeImportChange(int order, int slot, long start) {
-        long releasedWatts = computeReleasedWatts(order, start);
+        long releasedWatts = releaser.computePendingWatts(order, start);
         return orders.getDirection(order).getSign()
                 * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot, 0));
-    }
-
-    private long computeReleasedWatts(int order, long start) {
-        if (!orders.isReleasePending(order)) {
-            return 0;
-        }
-        ReleasePlan plan = book.workspace.releasePlan;
-        plan.compute(orders, order, book.readSchedule(order));
-        int fill = schedule.findFirstEndingAfter(start);
-        return fill < schedule.size() && schedule.getStart(fill) == start && schedule.givesRelief(fill)
-                ? schedule.getWatts(fill) - plan.getKeptWatts(fill)
-                : 0;
     }
 
     /** Returns the power that the order would add in {@code slot} once its siblings have released {@code freedWatts}. */

@@ -213,6 +213,31 @@ final class Curtailer {
                 book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
     }
 
+    /** Returns the power of the fills that give relief in {@code row} whose curtailment waits for headroom. */
+    int getWaitingWatts(int row) {
+        return due
+                ? 0
+                : (int) Math.min(getRequiredWatts(Horizon.toOppositeRow(row)), book.positions.getReliefWatts(row));
+    }
+
+    private int getRequiredWatts(int row) {
+        return (int) (book.positions.getFloor(row) - book.positions.getWatts(row));
+    }
+
+    /** Curtails exactly {@code watts} of that power, remainders first, against an equal curtailment on other feeders. */
+    void curtailWaiting(int row, int watts) {
+        long keptWatts = book.positions.getReliefWatts(row) - watts;
+        for (Remainder remainder : listRemainders()) {
+            if (remainder.row() == row && book.positions.getReliefWatts(row) > keptWatts) {
+                curtailCrossed(remainder.order(), row, book.positions.getReliefWatts(row) - keptWatts);
+            }
+        }
+        curtailCrossed(row, book.positions.getReliefWatts(row) - keptWatts);
+        int oppositeRow = Horizon.toOppositeRow(row);
+        book.positions.setRequiredWatts(oppositeRow, getRequiredWatts(oppositeRow) - watts);
+        book.offers.refresh(Horizon.toSlot(row));
+    }
+
     /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
     private void curtailCrossed(int row, long watts) {
         RankedOrders holders = book.workspace.rankedOrders;

@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
@@ -33,6 +34,7 @@ final class CurveBuilder {
     private final Horizon horizon;
     private final Matcher matcher;
     private final ReliefQuoter reliefQuoter;
+    private final WaitingReductions reductions;
     private final QueuedDemand demand;
     private final DeviceRequests deviceRequests;
     private final Curve curve;
@@ -45,7 +47,8 @@ final class CurveBuilder {
 
     private boolean reviewing;
 
-    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter) {
+    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, WaitingReductions reductions) {
+        this.reductions = reductions;
         this.book = book;
         this.matcher = matcher;
         this.reliefQuoter = reliefQuoter;
@@ -193,11 +196,12 @@ final class CurveBuilder {
             book.prefetchOrdersAndSchedules();
         }
         AllocationPolicy.Ranker ranker = book.policy.createRanker();
+        BitSet slotsAtMinimum = new BitSet(0);
         for (int order = 0; waiting && order < orders.getRowCount(); order++) {
             if (orders.isQueued(order) && orders.getDirection(order) == direction) {
                 queuedWh += orders.getUnfilledWh(order);
             } else if (orders.isReleasePending(order) && orders.getDirection(order) != direction) {
-                addPendingRelease(order);
+                addPendingRelease(order, slotsAtMinimum);
             }
             if (orders.isFirstSibling(order) && orders.getDirection(order) == direction) {
                 IntList queuedOrders = deviceRequests.startDevice(book, order);
@@ -206,6 +210,7 @@ final class CurveBuilder {
                 }
             }
         }
+        slotsAtMinimum.stream().filter(slots::get).forEach(slot -> addCrossingSteps(slot, direction));
         demand.finish(horizon.getSlotCount());
         book.queueChanges[direction.getIndex()].setQueuedWh(queuedWh);
     }
@@ -271,9 +276,10 @@ final class CurveBuilder {
             AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, int endSlot) {
         boolean loaded = false;
         for (int slot = firstSlot; slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
             if (slots.get(slot)
-                    && book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
-                            <= orders.getMaxCost(order)) {
+                    && (book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)
+                            || book.slices.hasFillDemand(order, row))) {
                 if (!loaded) {
                     loaded = true;
                     deviceRequests.loadOrder(book, order);
@@ -292,6 +298,10 @@ final class CurveBuilder {
     private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
+        if (rentLevel < 0 && book.slices.hasFillDemand(order, row)) {
+            // The order uses up the slice after each round, and requests depth only for the headroom that it has.
+            rentLevel = 0;
+        }
         if (watts == 0 || rentLevel < 0) {
             return;
         }
@@ -311,7 +321,7 @@ final class CurveBuilder {
         }
     }
 
-    private void addPendingRelease(int order) {
+    private void addPendingRelease(int order, BitSet slotsAtMinimum) {
         Schedule schedule = book.readSchedule(order);
         ReleasePlan plan = book.workspace.releasePlan;
         plan.compute(orders, order, schedule);
@@ -321,8 +331,25 @@ final class CurveBuilder {
                 int slot = horizon.getSlot(schedule.getStart(fill));
                 demand.addRelease(slot, watts);
                 // A release stops at the minimum power until the headroom allows all the rest.
-                demand.addStep(slot, schedule.getWatts(fill) == orders.getMinWatts(order) ? watts : 1);
+                boolean atMinimum = schedule.getWatts(fill) == orders.getMinWatts(order);
+                demand.addStep(slot, atMinimum ? watts : 1);
+                if (atMinimum) {
+                    slotsAtMinimum.set(slot);
+                }
             }
+        }
+    }
+
+    /** Releases that the {@link Crosser} can pair with opposite ones need headroom only for the difference. */
+    private void addCrossingSteps(int slot, Direction direction) {
+        List<Reduction> releases = reductions.listReleases(slot);
+        List<Reduction> oppositeReleases = releases.stream()
+                .filter(release -> release.direction() == direction)
+                .toList();
+        releases.removeIf(release -> release.direction() == direction);
+        long stepWatts = Crosser.computeMinHeadroomWatts(releases, oppositeReleases);
+        if (stepWatts > 0) {
+            demand.addStep(slot, IntegerMath.saturate(stepWatts));
         }
     }
 

@@ -35,6 +35,7 @@ public final class Feeder implements Allocator {
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
     private final Curtailer curtailer;
+    private final WaitingReductions reductions;
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
     private final BookQueries queries;
@@ -70,7 +71,8 @@ public final class Feeder implements Allocator {
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
         reliefTrader = new ReliefTrader(book, this, trader, matcher, reliefQuoter, this::requestCurvesNow);
-        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter);
+        reductions = new WaitingReductions(book, trader, releaser, curtailer);
+        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, reductions);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
         periodReporter = new PeriodReporter(boundary, book.ledger, book.slices);
@@ -103,6 +105,10 @@ public final class Feeder implements Allocator {
 
     public ReliefExecutor getReliefExecutor() {
         return reliefTrader;
+    }
+
+    public WaitingReductions getReductions() {
+        return reductions;
     }
 
     public BookQueries getQueries() {

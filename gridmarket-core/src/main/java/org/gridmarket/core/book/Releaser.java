@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.order.FillKind;
@@ -152,6 +153,31 @@ final class Releaser {
         awaitedRows.set(row);
         if (!book.hasReportedQueue(row)) {
             book.curveTimer.request(ScanPriority.PROMPT);
+        }
+    }
+
+    /** Returns the power that the order waits to release from {@code startSecond} to the end of that slot. It loads the schedule. */
+    int computePendingWatts(int order, long startSecond) {
+        if (!orders.isReleasePending(order)) {
+            return 0;
+        }
+        plan.compute(orders, order, book.readSchedule(order));
+        int fill = schedule.findFirstEndingAfter(startSecond);
+        return fill < schedule.size() && schedule.getStart(fill) == startSecond && schedule.givesRelief(fill)
+                ? schedule.getWatts(fill) - plan.getKeptWatts(fill)
+                : 0;
+    }
+
+    /** Adds that release to {@code releases}, if the order has one. */
+    void collectRelease(int order, long startSecond, List<Reduction> releases) {
+        int watts = computePendingWatts(order, startSecond);
+        if (watts > 0) {
+            releases.add(new Reduction(
+                    order,
+                    orders.getDirection(order),
+                    watts,
+                    schedule.getReliefWatts(startSecond),
+                    orders.getMinWatts(order)));
         }
     }
 

@@ -178,6 +178,29 @@ final class Trader {
         }
     }
 
+    /**
+     * Releases {@code watts} of a fill at {@code price} against equal releases on other feeders, and {@code surplusWatts} more on the
+     * slice. The caller moves the allowances.
+     */
+    void releaseJointly(int order, int fill, int watts, int surplusWatts, int price) {
+        int slot = horizon.getSlot(schedule.getStart(fill));
+        int sign = orders.getDirection(order).getSign();
+        int newWatts = schedule.getWatts(fill) - watts - surplusWatts;
+        int energyWh = computeChangeWh(fill, newWatts);
+        int crossedImportWh = sign * computeChangeWh(fill, newWatts + surplusWatts);
+        long minAmount = -removePaidEnergy(order, fill, -energyWh);
+        long[] oldAccounts = book.beginPosting(slot);
+        long crossedValue = (long) crossedImportWh * price;
+        long value = crossedValue + book.maker.trade(slot, sign * energyWh - crossedImportWh, false);
+        book.ledger.postSupplySpread(slot, crossedValue - book.maker.tradeEnergy(slot, crossedImportWh));
+        long amount = Math.max(value, minAmount);
+        book.ledger.postDevice(slot, orders.getDirection(order), amount);
+        book.ledger.postReleaseMargin(slot, amount - value);
+        book.emitPosting(slot, oldAccounts, sign * energyWh);
+        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
+        updateFill(order, slot, fill, newWatts, FillKind.RELEASE, amount, amount - value, minAmount);
+    }
+
     /** Curtails {@code watts} of a fill against an equal curtailment of opposite fills, so that it needs no headroom. */
     void curtailCrossed(int order, int fill, int watts) {
         change(
@@ -422,8 +445,10 @@ final class Trader {
         }
         if (orders.isReleasePending(order) || oldReleasePending) {
             book.curveTimer.request(ScanPriority.ROUTINE);
-            book.queueChanges[direction.getOpposite().getIndex()].record(
-                    0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)), 0);
+            // A release is demand in one direction, and lowers the step of the releases in the other.
+            for (QueueChanges releaseChanges : book.queueChanges) {
+                releaseChanges.record(0, horizon.countSlotsBefore(orders.getUnsettledUntil(order)), 0);
+            }
         }
     }
 

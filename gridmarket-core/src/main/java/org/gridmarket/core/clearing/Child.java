@@ -94,6 +94,11 @@ final class Child {
         return getSummary(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK;
     }
 
+    /** Returns whether the target leaves a pending release without headroom. */
+    boolean hasDeniedRelease(int row) {
+        return hasPendingRelease(row) && getDemandAtRank(row, RankHistogram.RELEASE_RANK) > getTarget(row);
+    }
+
     /** Returns whether the target is below the demand at the highest rent. */
     boolean hasUnmetDemand(int row) {
         return getSummary(row, Summary.BAND_POINTS) > getTarget(row);

@@ -141,6 +141,34 @@ public final class Clearing implements Allocator {
         return signals.hasExcessBelow();
     }
 
+    /** Returns whether releases below this market wait for headroom in both directions of {@code slot}. */
+    public boolean hasOppositeReleases(int slot) {
+        int row = Horizon.toRow(slot, Direction.IMPORT);
+        return hasDeniedRelease(row) && hasDeniedRelease(Horizon.toOppositeRow(row));
+    }
+
+    /** Returns whether curtailments below this market wait for each other in {@code slot}. */
+    public boolean hasOppositeCurtailments(int slot) {
+        return boundary.getLink().getOutgoing(Horizon.toRow(slot, Direction.IMPORT), Summary.DEADLOCK_COUNT) > 0;
+    }
+
+    private boolean hasDeniedRelease(int row) {
+        return sums.hasPendingRelease(row) && Arrays.stream(children).anyMatch(child -> child.hasDeniedRelease(row));
+    }
+
+    /** Returns whether the capacity is known, and no relief round needs the allowances of {@code slot}. */
+    public boolean canMoveAllowances(int slot) {
+        return hasAllForecasts() && !relief.isLocked(Horizon.toRow(slot, Direction.IMPORT));
+    }
+
+    /** Grants {@code wattsByChildId} whatever the targets. The caller must give this market an allowance of {@code totalWatts}. */
+    public void grantWatts(int row, Map<String, Long> wattsByChildId, long totalWatts) {
+        Map<Child, Long> wattsByChild = new LinkedHashMap<>();
+        wattsByChildId.forEach((childId, watts) -> wattsByChild.put(getChild(childId), watts));
+        escrow.grantWatts(row, wattsByChild, totalWatts);
+        wattsByChild.keySet().forEach(child -> child.getLink().flush(network));
+    }
+
     public void receiveSummary(Link link, Update update) {
         Child child = getChild(link.getPeerId());
         List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();

@@ -109,10 +109,15 @@ final class Escrow {
 
     /** Grants {@code wattsByChild} whatever the targets. The total must be free within the safe limit. */
     void grantWatts(int row, Map<Child, Long> wattsByChild) {
+        grantWatts(row, wattsByChild, boundary.getSafeLimit(row));
+    }
+
+    /** @param maxTotalWatts the highest sum of the children's allowances that is safe */
+    void grantWatts(int row, Map<Child, Long> wattsByChild, long maxTotalWatts) {
         Arrays.setAll(
                 allowances,
                 index -> children[index].getAllowance(row) + wattsByChild.getOrDefault(children[index], 0L));
-        commitGrants(row, boundary.getSafeLimit(row));
+        commitGrants(row, maxTotalWatts);
     }
 
     private void commitGrants(int row, long safeLimit) {

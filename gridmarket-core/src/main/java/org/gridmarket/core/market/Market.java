@@ -382,10 +382,24 @@ final class Market {
         if (nextHeartbeatMillis <= nowMillis && open && !boundary.isRoot()) {
             Link link = boundary.getLink();
             if (link.hasSent() && link.getNextSendMillis() <= nowMillis) {
-                saveForSnapshot();
-                link.flush(network);
+                if (isFeeder() || link.isFresh()) {
+                    saveForSnapshot();
+                    link.flush(network);
+                } else {
+                    // No input shows that the parent is unreachable, and the children's trades wait until they know.
+                    report();
+                }
             }
             nextHeartbeatMillis = link.getNextSendMillis();
+        }
+    }
+
+    /** Returns the allowance of {@code row} above {@code keptWatts} to the parent, without waiting for a tick. */
+    void returnAllowance(int row, long keptWatts) {
+        if (boundary.getAllowance(row) > keptWatts) {
+            boundary.releaseDownTo(row, keptWatts);
+            allocator.invalidate(row);
+            boundary.getLink().flush(network);
         }
     }
 

@@ -158,7 +158,7 @@ public final class FeederSlices {
     }
 
     /** Returns the price of opposite trades that cross. They need no depth, so it does not depend on the slice. */
-    int getCrossingPrice(int slot) {
+    public int getCrossingPrice(int slot) {
         return hasEdges(slot) ? treePrices[slot] : getImportPrice(slot);
     }
 
@@ -216,6 +216,11 @@ public final class FeederSlices {
                 reportDemand(slot);
             }
         }
+    }
+
+    /** Returns whether the order has requested depth in {@code row} that the supply point has at its limit price. */
+    public boolean hasFillDemand(int order, int row) {
+        return waitingFills.hasDemand(horizon.toEpochSlot(Horizon.toSlot(row)), Horizon.toDirection(row), order);
     }
 
     /** Sets the depth that the order's release needs in the row's direction, until {@link #beginReleasePass}. */

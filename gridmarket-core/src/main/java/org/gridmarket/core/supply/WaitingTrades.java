@@ -47,6 +47,10 @@ final class WaitingTrades {
         return !demandsByKey.isEmpty() && !getSlotDemands(epochSlot).isEmpty();
     }
 
+    boolean hasDemand(long epochSlot, Direction direction, int order) {
+        return !demandsByKey.isEmpty() && demandsByKey.containsKey(toKey(epochSlot, direction.getIndex(), order));
+    }
+
     /** Notes that the round that opens has announced all demands of the slot. */
     void markAnnounced(long epochSlot) {
         getSlotDemands(epochSlot)

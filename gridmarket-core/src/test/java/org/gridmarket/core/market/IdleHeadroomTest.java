@@ -6,6 +6,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -18,6 +19,7 @@ import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Headroom reaches the orders that can use it, and no order requests power that it cannot use. */
 class IdleHeadroomTest {
@@ -88,6 +90,41 @@ class IdleHeadroomTest {
         grid.runTicks(60);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(4000);
+    }
+
+    /** The share of "small" follows its rating of 10 W, so its slice has only the depth that it requests. */
+    @Test
+    void orderThatUsesUpItsSliceAfterEachRoundRequestsHeadroom() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 8000, 200_000)
+                .addNode("small", "substation", 10)
+                .addDevices("small", "e")
+                .assignShard("small", 1)
+                .build();
+        grid.setLimits("small", 8000, 8000);
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 20_000), new Tranche(90_000, 400_000));
+        grid.runPriceRounds();
+
+        grid.place("e", buy(4000).withSlots(0, 0).withLimitPrice(2000));
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("e")).isEqualTo(4000);
+    }
+
+    /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void feederBelowACutOffSubstationFillsAtItsCommand(int connectedTickCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 10_000)
+                .assignShard("gsp", 1)
+                .build();
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 50_000), new Tranche(90_000, 400_000));
+        grid.runTicks(connectedTickCount);
+        grid.getNetwork().setPolicy(message -> List.of());
+        grid.runPriceRounds();
+
+        assertThat(grid.place("a", buy(1000)).filledWh()).isEqualTo(1000);
     }
 
     private static void enrolFixedPowerDevice(TestGrid grid) {

@@ -194,10 +194,40 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a release stops at the minimum power, and no turn between two feeders is large enough for the rest")
     void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
+        assertCancelledFillsAreReleased(
+                GridBuilder.describeTree(100_000, 20_000, 20_000).build());
+    }
+
+    @Test
+    @ExpectedFailure("each first step breaks the limit or the minimum power, and two shards cannot commit atomically")
+    void cancelledFillsOnTwoShardsAreReleasedBelowANarrowLimit() {
+        assertCancelledFillsAreReleased(GridBuilder.describeTree(100_000, 20_000, 20_000)
+                .assignShard("right", 1)
+                .build());
+    }
+
+    /** The sell needs only 2 kW beside the buy of its own feeder, which is all that the substation has. */
+    @Test
+    void releaseRequestsOnlyWhatTheOppositeReleasesOfItsFeederLeave() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000)
+                .assignShards(4)
+                .build();
+        placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
+        grid.place("a", buy(1500));
+        grid.place("c", buy(1000));
+        grid.setLimits("substation", 2000, 0);
+        grid.setLimits("left", 0, 20_000);
+        grid.runPriceRounds();
+
+        List.of("a", "c", "seller").forEach(grid::cancel);
+        grid.runTicks(120);
+
+        assertThat(List.of("a", "c", "seller")).map(grid::sumEnergyWh).containsOnly(0L);
+        grid.finishAudit();
+    }
+
+    private static void assertCancelledFillsAreReleased(TestGrid grid) {
         placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
         grid.place("c", buy(2500));
         grid.setLimits("substation", 2000, 0);
