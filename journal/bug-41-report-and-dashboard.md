@@ -9,7 +9,8 @@
   An overload of the current slot comes first, and the overview has `currentSlotOpen`.
 - **Tests.** Seven cases of `ReportTest`, `MarketOverviewTest.presentOverloadPrecedesALargerOneLater` and
   `DashboardTest.overviewShowsTheExportLimitOfAnExportingRoot` failed without the fix. The other case of `MarketOverviewTest` tests the new flag.
-- **Open.** Recoverable energy is an estimate, which overstates the gain where the children are nearly full too.
+- **Recoverable energy** counted only the ancestors' headroom, and so overstated the gain where the children were nearly full too. Each shortfall now
+  takes headroom at every other node on its path. `ReportTest.limitsRecoverableEnergyToTheHeadroomOfTheChild` failed without that.
 - **Cost.** Not timed.
 - **A further case,** from an independent test of the fix: a full feeder was blamed for energy that its orders could not have taken in their
   acceptable slots. The loss is now capped by that energy. `ReportTest.attributesNothingToAFullNodeIfTheOrderHadItsFullPower` fails without the cap.

@@ -17,6 +17,8 @@ final class UnservedEnergy {
 
     private record Key(NodeLoading node, Direction direction) {}
 
+    private record HeadroomKey(Key reinforced, NodeLoading node) {}
+
     private record Requirement(Direction direction, long minWatts) {}
 
     /** The energy that an order could have taken in one slot, had {@code node} not been at its limit. */
@@ -26,8 +28,8 @@ final class UnservedEnergy {
     private final Map<Key, Double> unservedWh = new HashMap<>();
     private final Map<Key, Double> recoverableWh = new HashMap<>();
 
-    /** By slot, the ancestors' headroom that no earlier shortfall has used. */
-    private final Map<Key, double[]> upstreamHeadroomWh = new HashMap<>();
+    /** By slot, a node's headroom that no earlier shortfall would use if another node were reinforced. */
+    private final Map<HeadroomKey, double[]> headroomWh = new HashMap<>();
 
     UnservedEnergy(RunStatistics run) {
         this.run = run;
@@ -38,6 +40,7 @@ final class UnservedEnergy {
             for (Shortfall shortfall : feeder.shortfalls) {
                 addShortfall(
                         shortfall,
+                        path,
                         prices,
                         bindingNodes.computeIfAbsent(
                                 new Requirement(shortfall.direction(), shortfall.minWatts()),
@@ -51,7 +54,7 @@ final class UnservedEnergy {
         return Math.round(unservedWh.getOrDefault(new Key(node, direction), 0.0));
     }
 
-    /** Returns the part of the unserved energy for which the node's ancestors had headroom. */
+    /** Returns the part of the unserved energy for which the other nodes on its orders' paths had headroom. */
     long getRecoverableWh(NodeLoading node, Direction direction) {
         return Math.min(
                 getUnservedWh(node, direction), Math.round(recoverableWh.getOrDefault(new Key(node, direction), 0.0)));
@@ -69,7 +72,11 @@ final class UnservedEnergy {
                 .toList();
     }
 
-    private void addShortfall(Shortfall shortfall, SupplyPrices prices, List<Optional<NodeLoading>> bindingNodeBySlot) {
+    private void addShortfall(
+            Shortfall shortfall,
+            List<NodeLoading> path,
+            SupplyPrices prices,
+            List<Optional<NodeLoading>> bindingNodeBySlot) {
         SlotGrid grid = run.getGrid();
         List<BlockedSlot> blockedSlots = new ArrayList<>();
         double blockedWh = 0;
@@ -99,22 +106,30 @@ final class UnservedEnergy {
         for (BlockedSlot slot : blockedSlots) {
             Key key = new Key(slot.node(), shortfall.direction());
             unservedWh.merge(key, share * slot.energyWh(), Double::sum);
-            double[] headroomWh = upstreamHeadroomWh.computeIfAbsent(key, this::computeUpstreamHeadroomWh);
-            double energyWh = Math.min(missedWh, Math.min(slot.energyWh(), headroomWh[slot.slotIndex()]));
-            headroomWh[slot.slotIndex()] -= energyWh;
+            double energyWh = takeHeadroom(key, path, slot.slotIndex(), Math.min(missedWh, slot.energyWh()));
             missedWh -= energyWh;
             recoverableWh.merge(key, energyWh, Double::sum);
         }
     }
 
-    private double[] computeUpstreamHeadroomWh(Key key) {
-        List<NodeLoading> path = run.getLoading().listPath(key.node().getNode().id());
+    /** Takes up to {@code maxWh} at each node of {@code path} but the {@code reinforced} one, and returns what all of them had. */
+    private double takeHeadroom(Key reinforced, List<NodeLoading> path, int slotIndex, double maxWh) {
+        List<double[]> headroomsWh = path.stream()
+                .filter(node -> !node.equals(reinforced.node()))
+                .map(node -> headroomWh.computeIfAbsent(new HeadroomKey(reinforced, node), this::computeHeadroomWh))
+                .toList();
+        double energyWh =
+                headroomsWh.stream().mapToDouble(values -> values[slotIndex]).reduce(maxWh, Math::min);
+        headroomsWh.forEach(values -> values[slotIndex] -= energyWh);
+        return energyWh;
+    }
+
+    private double[] computeHeadroomWh(HeadroomKey key) {
         double slotHours = run.getGrid().slotMillis() / HOUR_MILLIS;
         return IntStream.range(0, run.getSlotCount())
-                .mapToDouble(slotIndex -> path.stream()
-                        .skip(1)
-                        .mapToDouble(ancestor -> slotHours * ancestor.computeUnsoldWatts(slotIndex, key.direction()))
-                        .reduce(Double.POSITIVE_INFINITY, Math::min))
+                .mapToDouble(slotIndex -> slotHours
+                        * key.node()
+                                .computeUnsoldWatts(slotIndex, key.reinforced().direction()))
                 .toArray();
     }
 }

@@ -121,6 +121,18 @@ class ReportTest {
         assertThat(renderAssets(runScenario()).get(0)).isEqualTo("1,f,feeder,import,7,7,0,18:00:00Z,2,0,0,10,none,5,4");
     }
 
+    /** The two orders share the feeder's last 5 kW. */
+    @Test
+    void limitsRecoverableEnergyToTheHeadroomOfTheChild() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 20, "20:00"),
+                formatOrder("17:01", "place", "ev1", 20, "20:00"));
+        replaceText("network.csv", "100,100", "7,100");
+
+        assertThat(runScenario().getRankedAssets().get(0).recoverableWh()).isEqualTo(10_000);
+    }
+
     @Test
     void attributesUnservedEnergyToAForecastGapAndNamesIt() throws IOException {
         writeScenario(directory, formatOrder("17:00", "place", "ev0", 15, "20:00"));
