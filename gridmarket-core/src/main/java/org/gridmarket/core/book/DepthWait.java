@@ -66,6 +66,12 @@ final class DepthWait {
         return excessWh;
     }
 
+    /** Returns whether a round can still come before the timeout of {@code order}. */
+    boolean canAwaitRound(int order) {
+        Deadline deadline = deadlinesByOrder.get((long) order);
+        return book.boundary.canReachRoot() && (deadline == null || !hasPassed(deadline));
+    }
+
     /** Returns the part of {@code excessWh} that has not timed out. */
     private long applyTimeout(int order, long energyWh, long excessWh) {
         Deadline deadline = deadlinesByOrder.get((long) order);

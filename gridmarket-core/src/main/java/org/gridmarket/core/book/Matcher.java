@@ -9,6 +9,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.Explanation;
 
@@ -47,6 +48,9 @@ final class Matcher {
 
     /** The supply spread that an order at its command may still pay instead of waiting for depth, or -1. */
     private long spreadBudget = -1;
+
+    /** The most that this order can lose by comparing its slots on the slice. Above the budget, it waits for depth in all. */
+    private long comparedSpread;
 
     /** The fills that {@link #planAtQuote} has chosen for {@link #fillAtQuote}, if whole seconds decide whether the order fills. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -105,28 +109,24 @@ final class Matcher {
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         waitingWh = 0;
+        comparedSpread = 0;
         lockedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
             book.prefetchSlot(slot);
-            if (slots.canReturnPolledSlot() && returnShallowSlot(order, slot)) {
-                continue;
-            }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
-            slotDemandWh = 0;
-            for (int segment = 0; segment < segments.size() && needsMore(order); segment++) {
-                long unfilledWh = orders.getUnfilledWh(order) - waitingWh - lockedWh;
-                if (!limited) {
-                    fillSegment(order, segment, unfilledWh);
-                } else if (advanceWh > 0) {
-                    advanceWh -= fillSegment(
-                            order, segment, Math.min(Math.max(advanceWh, computeMinWh(order, segment)), unfilledWh));
-                }
+            if (limited) {
+                advanceWh += slots.getPolledReservedWh();
+                advanceWh -= servePolledSlot(order, advanceWh);
+            } else {
+                servePolledSlot(order, Long.MAX_VALUE);
             }
-            if (limited && advanceWh <= 0 && needsMore(order)) {
+            if (slots.getTotalReservedWh() > 0 && computeUnreservedWh(order) <= 0) {
+                slots.retainSlots(other -> false);
+            } else if (limited && advanceWh <= 0 && needsMore(order)) {
                 slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
@@ -141,16 +141,67 @@ final class Matcher {
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
-    /** If a whole fill in {@code slot} would cross a tranche edge, returns the slot to the queue at that fill's mean cost. */
-    private boolean returnShallowSlot(int order, int slot) {
-        long energyWh = Math.min(
-                orders.getUnfilledWh(order),
-                Units.computeEnergyWh(orders.getUsableWatts(order), horizon.getSlotSeconds()));
-        int slippage = book.maker.computeSlippage(Horizon.toRow(slot, orders.getDirection(order)), energyWh);
-        if (slippage > 0) {
-            slots.returnPolledSlot(slippage);
+    /**
+     * Fills the collected segments, unless that would cross a tranche edge. It then reserves the energy before the edge, and returns
+     * the slot to the queue at the next cost. Each slot is thus filled once, with all its energy that is cheaper than the other slots'.
+     *
+     * @return the energy that is filled, waiting or reserved
+     */
+    private long servePolledSlot(int order, long advanceWh) {
+        if (slots.isEmpty() || segments.size() == 0 || evaluator.namesQuote()) {
+            return fillSlot(order, advanceWh);
         }
-        return slippage > 0;
+        // The segments of one slot share its headroom, so only the first is certain.
+        long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), computeMaxWh(order, 0, advanceWh));
+        if (availableWh <= 0 || book.maker.isFlat(getSegmentRow(order), availableWh)) {
+            return fillSlot(order, advanceWh);
+        }
+        if (spreadBudget >= 0 && !slots.wasReturned()) {
+            comparedSpread += Math.max(0, book.maker.computeSpread(getSegmentRow(order), availableWh));
+            spreadBudget = comparedSpread > spreadBudget ? -1 : spreadBudget;
+        }
+        boolean waits = waitsForDepth(order, 0, availableWh);
+        MarginalCosts costs = book.maker.getMarginalCosts(getSegmentRow(order), waits);
+        long energyWh = waits ? limitByCostAfterRound(order, availableWh) : limitByCost(order, availableWh);
+        // Less energy would take the same headroom, so this part counts at its mean cost.
+        long minWh = Math.min(energyWh, Math.max(1, computeMinWh(order, 0)));
+        if (!slots.wasReturned() && minWh > 0 && costs.computeSlippage(0, minWh) > 0) {
+            slots.returnPolledSlot(costs.computeSlippage(0, minWh), 0);
+            return 0;
+        }
+        long cheapWh = Math.max(minWh, costs.findTrancheEndWh(slots.getPolledReservedWh()));
+        if (cheapWh >= energyWh) {
+            return fillSlot(order, advanceWh);
+        }
+        slots.returnPolledSlot(costs.computeSlippage(cheapWh, cheapWh + 1), cheapWh);
+        return cheapWh;
+    }
+
+    /** Fills the collected segments, and returns the energy that was filled or waits for depth. */
+    private long fillSlot(int order, long advanceWh) {
+        slotDemandWh = 0;
+        long energyWh = 0;
+        for (int segment = 0;
+                segment < segments.size()
+                        && energyWh < advanceWh
+                        && computeUnreservedWh(order) > 0
+                        && !schedule.isFull();
+                segment++) {
+            energyWh += fillSegment(order, segment, computeMaxWh(order, segment, advanceWh - energyWh));
+        }
+        if (energyWh < slots.getPolledReservedWh()) {
+            // The other slots have left this energy to the reservation.
+            book.markWindowImproved(order, ScanPriority.PROMPT);
+        }
+        return energyWh;
+    }
+
+    private long computeMaxWh(int order, int segment, long advanceWh) {
+        return Math.min(Math.max(advanceWh, computeMinWh(order, segment)), computeUnreservedWh(order));
+    }
+
+    private long computeUnreservedWh(int order) {
+        return orders.getUnfilledWh(order) - waitingWh - lockedWh - slots.getTotalReservedWh();
     }
 
     private boolean needsMore(int order) {
@@ -167,8 +218,11 @@ final class Matcher {
         long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
         long energyWh = limitByCost(order, availableWh);
         long deferredWh = deferExcess(order, segment, energyWh);
-        waitingWh += deferredWh;
         energyWh -= deferredWh;
+        if (energyWh + deferredWh < availableWh) {
+            deferredWh += deferBeyondLimitPrice(order, segment, energyWh + deferredWh, availableWh);
+        }
+        waitingWh += deferredWh;
         if (energyWh < availableWh) {
             slotDemandWh += availableWh - energyWh;
             book.slices.requestFillDepth(
@@ -182,7 +236,7 @@ final class Matcher {
             int seconds = segments.getSeconds(segment);
             int watts = computeFillWatts(segment, energyWh, maxWatts);
             if (orders.isBelowMinimum(order, watts)) {
-                return fillStartOfSegment(order, segment, energyWh, maxWatts);
+                return fillStartOfSegment(order, segment, energyWh, maxWatts) + deferredWh;
             }
             trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, watts, false);
         }
@@ -209,6 +263,25 @@ final class Matcher {
         long excessWh = book.depthWait.deferExcess(
                 order, row, energyWh, !paysSpread && !evaluator.namesQuote() && canWait(order, segment, energyWh));
         return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
+    }
+
+    /** Returns the energy after {@code acceptedWh} that waits, instead of taking a dearer slot, because only the slice is too dear for it. */
+    private long deferBeyondLimitPrice(int order, int segment, long acceptedWh, long availableWh) {
+        if (!waitsForDepth(order, segment, availableWh)) {
+            return 0;
+        }
+        long energyWh = limitByCostAfterRound(order, availableWh);
+        return energyWh > acceptedWh && book.depthWait.deferExcess(order, getSegmentRow(order), energyWh, true) > 0
+                ? energyWh - acceptedWh
+                : 0;
+    }
+
+    /** Returns whether a fill of {@code energyWh} would wait for a round instead of paying a spread. */
+    private boolean waitsForDepth(int order, int segment, long energyWh) {
+        return !evaluator.namesQuote()
+                && book.depthWait.canAwaitRound(order)
+                && book.maker.computeSpread(getSegmentRow(order), energyWh) > spreadBudget
+                && canWait(order, segment, energyWh);
     }
 
     /** The running slot's energy perishes. A fill there waits only to avoid a large spread, and if more power can make up for the wait. */
@@ -348,6 +421,11 @@ final class Matcher {
         return energyWh <= 0
                 ? 0
                 : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
+    }
+
+    private long limitByCostAfterRound(int order, long energyWh) {
+        return book.maker.limitByCostAfterRound(
+                getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
     }
 
     private int getSegmentRow(int order) {

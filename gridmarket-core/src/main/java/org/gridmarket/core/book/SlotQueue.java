@@ -10,11 +10,17 @@ final class SlotQueue {
     /** Each key is {@code cost << 32 | slot}, with {@link #RETURNED} if the slot has been polled before. */
     private final long[] keys = new long[Horizon.MAX_SLOT_COUNT];
 
+    // By slot. They are valid only for a key with RETURNED.
+    private final int[] extraCosts = new int[Horizon.MAX_SLOT_COUNT];
+    private final long[] reservedWh = new long[Horizon.MAX_SLOT_COUNT];
+
+    private long totalReservedWh;
     private int size;
     private long polledKey;
 
     void clear() {
         size = 0;
+        totalReservedWh = 0;
     }
 
     boolean isEmpty() {
@@ -34,26 +40,47 @@ final class SlotQueue {
             cheapestKey = Math.min(key, cheapestKey);
         }
         polledKey = cheapestKey;
+        totalReservedWh -= getReservedWh(cheapestKey);
         return toSlot(cheapestKey);
     }
 
-    /** Returns whether the last slot was polled for the first time, and has an alternative. */
-    boolean canReturnPolledSlot() {
-        return (polledKey & RETURNED) == 0 && size > 0;
+    /** Returns whether the last slot has been polled before. */
+    boolean wasReturned() {
+        return (polledKey & RETURNED) != 0;
     }
 
-    void returnPolledSlot(int extraCost) {
-        keys[size++] = (polledKey + ((long) extraCost << Integer.SIZE)) | RETURNED;
+    /** Returns the reservation of the last slot, which no longer counts in {@link #getTotalReservedWh}. */
+    long getPolledReservedWh() {
+        return getReservedWh(polledKey);
+    }
+
+    private long getReservedWh(long key) {
+        return (key & RETURNED) == 0 ? 0 : reservedWh[toSlot(key)];
+    }
+
+    long getTotalReservedWh() {
+        return totalReservedWh;
+    }
+
+    /** Puts the last slot back at {@code extraCost} above its first cost, and reserves {@code energyWh} of the order for it. */
+    void returnPolledSlot(int extraCost, long energyWh) {
+        int slot = toSlot(polledKey);
+        long addedCost = (long) extraCost - (wasReturned() ? extraCosts[slot] : 0);
+        keys[size++] = (polledKey + (addedCost << Integer.SIZE)) | RETURNED;
+        extraCosts[slot] = extraCost;
+        reservedWh[slot] = energyWh;
+        totalReservedWh += energyWh;
     }
 
     private static int toSlot(long key) {
         return (int) key & ~RETURNED;
     }
 
+    /** Removes the slots that have no reservation and fail {@code filter}. */
     void retainSlots(IntPredicate filter) {
         int keptCount = 0;
         for (int index = 0; index < size; index++) {
-            if (filter.test(toSlot(keys[index]))) {
+            if (getReservedWh(keys[index]) > 0 || filter.test(toSlot(keys[index]))) {
                 keys[keptCount++] = keys[index];
             }
         }

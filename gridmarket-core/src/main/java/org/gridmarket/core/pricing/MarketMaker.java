@@ -12,6 +12,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.supply.EnergyPricer;
 import org.gridmarket.core.supply.FeederSlices;
+import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -104,9 +105,14 @@ public final class MarketMaker {
         return energy.computeSpread(row, energyWh);
     }
 
-    /** Returns by how much the mean energy cost of {@code energyWh} in {@code row} exceeds that of its first Wh. */
-    public int computeSlippage(int row, long energyWh) {
-        return energy.computeSlippage(row, energyWh);
+    /** See {@link EnergyPricer#isFlat}. */
+    public boolean isFlat(int row, long energyWh) {
+        return energy.isFlat(row, energyWh);
+    }
+
+    /** See {@link EnergyPricer#getMarginalCosts}. */
+    public MarginalCosts getMarginalCosts(int row, boolean afterRound) {
+        return energy.getMarginalCosts(row, afterRound);
     }
 
     /** Returns the part of {@code energyWh} that {@code row} would trade in a worse tranche than that of the root's load. */
@@ -154,6 +160,16 @@ public final class MarketMaker {
             }
         }
         return low;
+    }
+
+    /** As {@link #limitByCost}, with the depth that a balancing round can add to the slice. */
+    public long limitByCostAfterRound(int row, long energyWh, int maxCost) {
+        long sliceWh = limitByCost(row, energyWh, maxCost);
+        if (sliceWh == energyWh || computeExcessWh(row, sliceWh + 1) == 0) {
+            return sliceWh;
+        }
+        return Math.max(
+                sliceWh, getMarginalCosts(row, true).limitBySlippage(energyWh, (long) maxCost - computeCost(row, 0)));
     }
 
     /**

@@ -35,12 +35,16 @@ public final class EnergyPricer {
         return slices.getCrossingPrice(slot);
     }
 
-    public int computeSlippage(int row, long energyWh) {
-        if (energyWh == 0 || isFlat(row, energyWh)) {
-            return 0;
-        }
-        return (int) (computeAmount(row, energyWh) / energyWh)
-                - Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
+    /** Returns the row's prices on the slice or, if {@code afterRound}, with the depth that a round can add. The slot must have edges. */
+    public MarginalCosts getMarginalCosts(int row, boolean afterRound) {
+        int slot = Horizon.toSlot(row);
+        Direction direction = Horizon.toDirection(row);
+        SliceEdges edges = slices.getEdges(slot, direction);
+        return new MarginalCosts(
+                afterRound ? edges.extendTo(slices.getPayment(slot), direction) : edges,
+                direction,
+                slices.getNetWh(slot),
+                boundary.getEnergyPrice(row));
     }
 
     /** Returns what a device would pay for {@code energyWh} in the row's direction. */
@@ -82,7 +86,8 @@ public final class EnergyPricer {
         }
     }
 
-    private boolean isFlat(int row, long energyWh) {
+    /** Returns true only if {@code energyWh} in {@code row} has one price, on the slice and at the supply point. */
+    public boolean isFlat(int row, long energyWh) {
         return rows.get(row, Row.NET_WH) + energyWh < rows.get(row, Row.FLAT_LIMIT_WH)
                 || !slices.hasEdges(Horizon.toSlot(row));
     }

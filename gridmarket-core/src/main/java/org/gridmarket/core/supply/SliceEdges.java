@@ -32,6 +32,17 @@ final class SliceEdges {
         }
     }
 
+    /** Returns these edges in {@code direction}, with those of the whole curve wherever they leave more than rounding beyond them. */
+    SliceEdges extendTo(SupplierPayment payment, Direction direction) {
+        return new SliceEdges(curves, payment.epochSlot(), direction, edge -> {
+            long treeEdgeWh = payment.getPositionWh(edge);
+            return sign * (treeEdgeWh - edgesWh[edge])
+                            > payment.signal().round().roundingWh()
+                    ? treeEdgeWh
+                    : edgesWh[edge];
+        });
+    }
+
     /** Returns the tranche of the next Wh at {@code netWh}. */
     int findTranche(long netWh) {
         int edge = 0;
