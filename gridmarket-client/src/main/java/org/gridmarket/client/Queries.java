@@ -87,6 +87,12 @@ public final class Queries {
                 .thenApply(ShardState::parameters);
     }
 
+    /** Returns the slot length and the horizon, by parameter key. They are the only parameters that an aggregator may read. */
+    public CompletableFuture<Map<String, Long>> getSlotParameters(int shardId) {
+        return callShard(shardId, QueryServiceGrpc.getGetSlotParametersMethod(), Queries::createShardRequest)
+                .thenApply(parameters -> parameters.getValuesMap());
+    }
+
     /** Lists the markets of all shards. It fails if any shard has no leader. */
     public CompletableFuture<List<MarketOverview>> listMarkets() {
         return listFromAllShards(this::listMarkets, market -> market.node().id());
@@ -244,8 +250,23 @@ public final class Queries {
 
     /** As {@link #getSettlement(long, long)}, for the postings made on {@code shardIds} only. */
     public CompletableFuture<Settlement> getSettlement(Set<Integer> shardIds, long fromMillis, long toMillis) {
-        ListSettlementRequest.Builder request =
-                ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis);
+        return requestSettlement(
+                shardIds,
+                ListSettlementRequest.newBuilder().setFromMillis(fromMillis).setToMillis(toMillis));
+    }
+
+    /** Reads no rows, but fails as {@link #getSettlement(long, long)} does if a shard cannot give the period's settlement. */
+    public CompletableFuture<?> checkSettlement(long fromMillis, long toMillis) {
+        ListSettlementRequest.Builder request = ListSettlementRequest.newBuilder()
+                .setFromMillis(fromMillis)
+                .setToMillis(fromMillis)
+                .setPeriodToMillis(toMillis);
+        return getRoutingTable()
+                .thenCompose(table -> requestSettlement(table.shards().keySet(), request));
+    }
+
+    private CompletableFuture<Settlement> requestSettlement(
+            Set<Integer> shardIds, ListSettlementRequest.Builder request) {
         return Futures.gather(
                         shardIds,
                         shardId -> callShard(

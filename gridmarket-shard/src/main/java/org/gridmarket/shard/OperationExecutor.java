@@ -52,7 +52,7 @@ final class OperationExecutor {
         }
         ChangeRecord executed = batch.hasTicket() ? changes.findRecord(batch.getTicket()) : null;
         if (executed != null) {
-            return parseResponse(executed);
+            return ChangeLedger.parseResponse(executed);
         }
         ChangeRecord.Builder record = ChangeRecord.newBuilder().setTicket(batch.getTicket());
         ApplyOperationsResponse response = applyOperations(batch, record);
@@ -76,13 +76,19 @@ final class OperationExecutor {
                             .setError("market '" + onMarket.marketId() + "' has left this shard")
                             .build();
                 }
-                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(
-                        message, markets.getQueries().getParameters().getSlotMillis());
-                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), subjects) : null;
+                long slotMillis = markets.getQueries().getParameters().getSlotMillis();
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message, slotMillis);
+                // A row that equals the present value undoes no change.
+                List<ChangeSubject> overwritten = batch.getTicket().getFromTimetable()
+                        ? ChangeSubjects.listSubjects(
+                                OperationCodec.encode(markets.getQueries().removeUnchangedValues(operation)),
+                                slotMillis)
+                        : subjects;
+                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), overwritten) : null;
                 if (conflict != null) {
                     return result.setSuperseded(true)
                             .setError(conflict)
-                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
+                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), overwritten))
                             .build();
                 }
                 if (!markets.apply(operation)) {
@@ -113,15 +119,6 @@ final class OperationExecutor {
             handoff.applyStep(step);
         } else {
             handoff.skipStep(step);
-        }
-    }
-
-    private static ApplyOperationsResponse parseResponse(ChangeRecord record) {
-        try {
-            return ApplyOperationsResponse.parseFrom(record.getResponse());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException(
-                    "the recorded response of change " + record.getTicket().getId() + " is malformed", exception);
         }
     }
 }
