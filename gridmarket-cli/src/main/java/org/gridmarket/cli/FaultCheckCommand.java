@@ -83,7 +83,8 @@ final class FaultCheckCommand implements Callable<Integer> {
     @Option(
             names = "--failover-limit-millis",
             paramLabel = "MS",
-            description = "The longest wait that passes for kill_leader and slow_writes, unless markets move.")
+            description =
+                    "The longest wait that passes for kill_leader and slow_writes, at a feeder that is not moving.")
     private int failoverLimitMillis = 2000;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The number of local nodes.")

@@ -119,13 +119,10 @@ public final class FaultCheck {
         if (findings.isClean()) {
             LogCheck.checkLogs(options.directory(), outputDirectory, workloadOptions.retention() != null, findings);
         }
-        // A moving market also waits for the faults of other cells.
-        if (!workloadOptions.movesMarkets()) {
-            results.stream()
-                    .filter(result -> result.fault().hasFailoverLimit())
-                    .forEach(result -> findings.checkThat(
-                            Promise.FAILOVER, result.maxLatency().compareTo(failoverLimit) <= 0, result::toString));
-        }
+        results.stream()
+                .filter(result -> result.fault().hasFailoverLimit())
+                .forEach(result -> findings.checkThat(
+                        Promise.FAILOVER, result.maxUnmovedLatency().compareTo(failoverLimit) <= 0, result::toString));
         return findings;
     }
 

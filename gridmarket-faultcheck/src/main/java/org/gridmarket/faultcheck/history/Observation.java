@@ -90,6 +90,8 @@ public sealed interface Observation {
     /** Every event that was committed at the last {@link FlowSampleStarted} has now been delivered. */
     record FlowSampleEnded() implements Observation {}
 
+    record MoveRequested(String marketId) implements Observation {}
+
     /** {@code error} is empty if the market moved. */
     record MoveEnded(String marketId, int sourceShardId, int destinationShardId, String error) implements Observation {}
 

@@ -9,8 +9,10 @@ import org.gridmarket.control.placement.CellLayout;
  * One fault from which the cluster has recovered.
  *
  * @param maxLatency the longest wait of any command at an affected feeder, from the injection to the full recovery
+ * @param maxUnmovedLatency the same without the feeders that were moving, which also wait for the faults of other cells
  */
-public record FaultResult(Fault fault, List<String> nodeIds, Duration duration, Duration maxLatency) {
+public record FaultResult(
+        Fault fault, List<String> nodeIds, Duration duration, Duration maxLatency, Duration maxUnmovedLatency) {
     @Override
     public String toString() {
         return String.format(

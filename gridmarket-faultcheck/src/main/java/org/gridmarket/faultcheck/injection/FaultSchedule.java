@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.faultcheck.history.Availability;
+import org.gridmarket.faultcheck.history.MovePeriods;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
@@ -37,6 +38,7 @@ public final class FaultSchedule {
     private final FaultCluster cluster;
     private final ClusterObserver observer;
     private final Random random;
+    private final MovePeriods moves = new MovePeriods();
 
     public FaultSchedule(FaultCluster cluster, ClusterObserver observer, long seed) {
         this.cluster = cluster;
@@ -49,6 +51,7 @@ public final class FaultSchedule {
             throws InterruptedException, ExecutionException {
         // A replacement would change the cells, so only the fault that tests it turns it on.
         new ClusterMaintenance(observer.client()).setReplacementDelay(0);
+        observer.recorder().addListener(moves);
         observer.awaitWarmUp(cluster.listNodeIds());
         Deque<Fault> faults = drawFaults(
                 kinds.stream().filter(kind -> kind != Fault.LOSSY_RECOVERY).toList(), faultCount);
@@ -145,6 +148,7 @@ public final class FaultSchedule {
 
     private FaultResult runFault(Fault fault, Target target) throws IOException, InterruptedException {
         try {
+            long preparationNanos = System.nanoTime();
             target.awaitDecisions();
             long startNanos = System.nanoTime();
             Availability availability = new Availability();
@@ -160,11 +164,13 @@ public final class FaultSchedule {
             observer.recorder().writeLine("Fault ended: " + fault + " " + target.nodeIds());
             observer.findings().addPass(Promise.RECOVERY);
 
+            List<String> feederIds = observer.listMarketIds(NodeKind.FEEDER, target.nodeIds());
             return new FaultResult(
                     fault,
                     target.nodeIds(),
                     Duration.ofNanos(System.nanoTime() - startNanos),
-                    availability.getMaxLatency(observer.listMarketIds(NodeKind.FEEDER, target.nodeIds())));
+                    availability.getMaxLatency(feederIds),
+                    availability.getMaxLatency(moves.listUnmovedMarkets(feederIds, preparationNanos)));
         } catch (ClusterException e) {
             throw new ClusterException(fault + " on " + target.nodeIds() + ": " + e.getMessage());
         } finally {

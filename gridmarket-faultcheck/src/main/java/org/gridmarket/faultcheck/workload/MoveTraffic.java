@@ -26,6 +26,7 @@ record MoveTraffic(GridClient client, Recorder recorder, Random random) {
         List<Integer> shardIds = table.shards().keySet().stream()
                 .filter(id -> id != market.shardId())
                 .toList();
+        recorder.addObservation(new Observation.MoveRequested(market.id()));
         MoveStatus move = client.callAnyNode(
                         RebalancingGrpc.getStartMoveMethod(),
                         StartMoveRequest.newBuilder()
