@@ -98,7 +98,7 @@ public final class CommittedLog implements Closeable {
         loadBaseSnapshot(snapshot -> snapshot.findReplayBaseIndex(rulesVersion));
     }
 
-    /** Returns how many restores and forced recoveries the log has had. */
+    /** Returns {@link ReplicaDirectories#countRecoveries} for the last entry. */
     public int getRecoveryCount() {
         return ReplicaDirectories.countRecoveries(
                 replicas.get(0).getLastPosition().term());

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -52,22 +53,26 @@ public final class ReplicaDirectories {
      * replica only, while the others are stopped; when they return, they quarantine their data.
      */
     public static void forceRecovery(Path directory) throws IOException {
+        forceRecovery(directory, Instant.now());
+    }
+
+    static void forceRecovery(Path directory, Instant now) throws IOException {
         if (readLastIndex(directory) == 0) {
             throw new IOException(directory + " holds no log to recover from");
         }
         try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
             String nodeId = ReplicaStorage.readNodeId(directory);
-            appendMembership(directory, nodeId, Set.of(nodeId), RecoveryEpochs::getFirstTermOfNextEpoch);
+            appendMembership(directory, nodeId, Set.of(nodeId), term -> RecoveryEpochs.computeRecoveryTerm(term, now));
             RecoveryPermit.writePermit(directory);
         }
     }
 
-    /** Returns how many restores and forced recoveries preceded {@code term}. Each may have lost committed entries. */
+    /** Returns a number that each restore or forced recovery before {@code term} has raised from 0. Each may have lost committed entries. */
     public static int countRecoveries(long term) {
         return (int) (term >> Integer.SIZE);
     }
 
-    /** Returns how many recoveries precede the last entry of a stopped replica, or empty if it has no readable entry. */
+    /** Returns {@link #countRecoveries} for the last entry of a stopped replica, or empty if it has no readable entry. */
     public static OptionalInt findRecoveryCount(Path directory) throws IOException {
         if (!hasReplica(directory)) {
             return OptionalInt.empty();

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.replication.storage.RecoveryPermit;
@@ -150,6 +151,35 @@ class RejoinTest extends ClusterFixture {
                 || cluster.getStatus("c").waitingFor().equals("rejoin reports from [a, b]"));
         assertThat(cluster.findLeader()).isEmpty();
         cluster.startNodes("a", "b");
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica(int firstRecoveryCount) throws IOException {
+        startMembers();
+        cluster.assertNoValueLost("a", "b", "c");
+        cluster.stopNodes("a", "b", "c");
+        List<String> sharedValues = List.copyOf(cluster.acknowledgedValues);
+        Instant firstTime = Instant.parse("2027-01-01T00:00:00Z");
+        for (int count = 0; count < firstRecoveryCount; count++) {
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), firstTime);
+            cluster.startNodes("c");
+            cluster.commitValues(20);
+            cluster.stopNodes("c");
+        }
+        cluster.acknowledgedValues.retainAll(sharedValues);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), firstTime.plusSeconds(30));
+        cluster.startNodes("a", "b");
+        cluster.changeMembers("a", "b");
+        cluster.commitValues(1);
+
+        cluster.startNodes("c");
+
+        Path quarantine = cluster.getDirectory("c").resolve("quarantine");
+        cluster.waitFor(() -> Files.exists(quarantine) || cluster.getStatus("c").state() == ReplicaStatus.State.LEADER);
+        assertThat(quarantine).exists();
+        cluster.changeMembers("a", "b", "c");
         cluster.assertNoValueLost("a", "b", "c");
     }
 

@@ -26,6 +26,9 @@ final class OperationExecutor {
     /** Each restore or forced recovery skips the orders that lost entries may have issued. */
     private static final int ORDER_BITS_PER_RECOVERY = 40;
 
+    /** Higher counts come from the clock, and each skips only 2^32 orders, so that the orders fit in a long. */
+    private static final int MAX_CONSECUTIVE_RECOVERY_COUNT = 2047;
+
     private final MarketShard markets;
     private final ShardHandoff handoff;
     private final ChangeLedger changes;
@@ -41,13 +44,18 @@ final class OperationExecutor {
         this.output = output;
     }
 
+    private static long computeOrderFloor(int recoveryCount) {
+        long consecutiveCount = Math.min(recoveryCount, MAX_CONSECUTIVE_RECOVERY_COUNT);
+        return (consecutiveCount << ORDER_BITS_PER_RECOVERY) + ((recoveryCount - consecutiveCount) << Integer.SIZE);
+    }
+
     ApplyOperationsResponse execute(OperationBatch batch, int recoveryCount) {
         if (batch.hasHandoffStep()) {
             applyHandoffStep(batch.getHandoffStep());
         }
         if (batch.getIssuesOrder()) {
             return ApplyOperationsResponse.newBuilder()
-                    .setIssuedOrder(changes.issueOrder((long) recoveryCount << ORDER_BITS_PER_RECOVERY))
+                    .setIssuedOrder(changes.issueOrder(computeOrderFloor(recoveryCount)))
                     .build();
         }
         ChangeRecord executed = batch.hasTicket() ? changes.findRecord(batch.getTicket()) : null;

@@ -58,7 +58,7 @@ public record ReplicaMetrics(ControlPlane control, ShardHost host) implements Me
                 "rejoin.blocked",
                 "1 if the replica cannot rejoin until a peer answers or an operator overrides",
                 status.state() == State.PROBING && unresponsiveCount > 0);
-        samples.addGauge("term", "Raft term", status.term());
+        samples.addGauge("term", "Raft term since the last restore or forced recovery", (int) status.term());
         samples.addGauge("last.log.index", "Index of the last stored entry", status.lastLogIndex());
         samples.addGauge("applied.index", "Index of the last applied entry", status.appliedIndex());
         samples.addGauge("snapshot.index", "Index of the last snapshot", status.snapshotIndex());
