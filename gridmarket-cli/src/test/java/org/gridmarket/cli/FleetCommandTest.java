@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +26,8 @@ import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.gridmarket.simulation.fleet.LiveFleet;
 import org.gridmarket.simulation.fleet.LiveFleetOptions;
+import org.gridmarket.simulation.fleet.Partition;
+import org.gridmarket.simulation.fleet.ReplayFleet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -237,6 +240,40 @@ class FleetCommandTest {
             assertThat(fleet.getFigures().boughtWh()).isPositive();
             assertThat(fleet.getFigures().refusalCount()).isZero();
             assertThat(fleet.getViolations().listExamples()).isEmpty();
+        }
+    }
+
+    @Test
+    void rerunStartsNoHerdThatHasEnded() throws Exception {
+        try (LocalCluster cluster = startCluster(1);
+                LiveFleet fleet = new LiveFleet(cluster.getClusterFile(), scenario, LiveFleetOptions.DEFAULTS)) {
+            long nowMillis = fleet.getFigures().marketMillis();
+            fleet.scheduleHerd(nowMillis - 3 * 3_600_000);
+
+            fleet.runUntil(nowMillis + 5000, directory.resolve("results"));
+
+            // In 5 s of a five-minute period, 14 of the 800 devices plan.
+            assertThat(fleet.getFigures().commandCount()).isLessThan(100);
+        }
+    }
+
+    @Test
+    void rerunKeepsAWindDrop() throws Exception {
+        try (LocalCluster cluster = startCluster(1);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            long priceSum = sumEnergyPrices(client);
+            try (LiveFleet fleet = LiveFleet.start(cluster.getClusterFile(), scenario, LiveFleetOptions.DEFAULTS)) {
+                fleet.triggerWindDrop();
+                waitUntil(() -> sumEnergyPrices(client) > 1.2 * priceSum);
+            }
+
+            List<String> skippedRows = new CopyOnWriteArrayList<>();
+            try (ReplayFleet rerun =
+                    new ReplayFleet(cluster.getClusterFile(), scenario, Partition.WHOLE, skippedRows::add)) {
+                rerun.runUntil(Instant.parse(CLOCK_START).toEpochMilli(), directory.resolve("results"));
+            }
+
+            assertThat(skippedRows).anyMatch(reason -> reason.contains("the supply of"));
         }
     }
 

@@ -46,6 +46,27 @@ final class MoveChanges {
         return createChange(view, markets.stream(), market -> market.setMove(move));
     }
 
+    /** Refuses a feeder that is placed but not created, because any recorded move counts as proof that its market exists. */
+    static void checkMarketsExist(
+            ControlView view, StartMoveRequest request, Map<Integer, List<String>> marketIdsByShardId) {
+        for (MarketAssignment market : listRequestedMarkets(view, request)) {
+            String marketId = market.getMarket().getId();
+            if (market.hasMove()) {
+                continue;
+            }
+            List<String> createdIds = marketIdsByShardId.get(market.getShardId());
+            if (createdIds == null) {
+                throw Status.UNAVAILABLE
+                        .withDescription("market '" + marketId + "' was placed during the call")
+                        .asRuntimeException();
+            }
+            if (!createdIds.contains(marketId)) {
+                throw new InvalidInputException(
+                        "feeder '" + marketId + "' is placed but not created; repeat its addition first");
+            }
+        }
+    }
+
     static ControlChange recordUpdate(ControlView view, MoveUpdate update) {
         return update.hasFinalError()
                 ? finishMove(view, update.getMove(), update.getFinalError())

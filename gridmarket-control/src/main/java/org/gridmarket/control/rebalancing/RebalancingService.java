@@ -2,16 +2,25 @@ package org.gridmarket.control.rebalancing;
 
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Queries;
+import org.gridmarket.client.ShardState;
 import org.gridmarket.control.ControlCache;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.CpuTimes;
 import org.gridmarket.protocol.control.GetCpuTimesRequest;
@@ -20,6 +29,7 @@ import org.gridmarket.protocol.control.ListMarketLoadsRequest;
 import org.gridmarket.protocol.control.ListMarketLoadsResponse;
 import org.gridmarket.protocol.control.ListRunningMovesRequest;
 import org.gridmarket.protocol.control.ListRunningMovesResponse;
+import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
@@ -37,9 +47,11 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     private final ControlCache cache;
     private final ChangeBatcher starts;
     private final ShardHost shards;
+    private final GridClient client;
     private final ExecutorService executor = CallExecutors.createExecutor("rebalancing-call", 2);
 
-    public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards) {
+    public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards, GridClient client) {
+        this.client = client;
         this.cache = cache;
         starts = new ChangeBatcher(proposer::updateStateWithoutPropagationWait);
         this.shards = shards;
@@ -50,7 +62,11 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
             AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
-            return starts.submitChange(view -> planStart(view, request, previousMoveId))
+            return listCreatedMarketIds(request)
+                    .thenCompose(createdIds -> starts.submitChange(view -> {
+                        MoveChanges.checkMarketsExist(view, request, createdIds);
+                        return planStart(view, request, previousMoveId);
+                    }))
                     .thenApply(view -> findLatestMove(view, request));
         });
     }
@@ -99,6 +115,17 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     public void close() {
         executor.shutdownNow();
         starts.close();
+    }
+
+    /** Returns the markets on each shard that is assigned a requested market without an earlier move. */
+    private CompletableFuture<Map<Integer, List<String>>> listCreatedMarketIds(StartMoveRequest request) {
+        Queries queries = client.withToken(TokenInterceptor.SECRET_KEY.get()).getQueries();
+        Set<Integer> shardIds = request.getMarketIdsList().stream()
+                .map(cache.getView()::findMarket)
+                .filter(market -> market != null && !market.hasMove())
+                .map(MarketAssignment::getShardId)
+                .collect(Collectors.toSet());
+        return Futures.gather(shardIds, shardId -> queries.getShard(shardId).thenApply(ShardState::marketIds));
     }
 
     /** A move that has already failed when the proposer plans again must not start a second time. */

@@ -67,7 +67,7 @@ class ChangeBatcherTest {
         return batcher.submitChange(view -> MoveChanges.startMove(view, request));
     }
 
-    private static ControlView createView() {
+    static ControlView createView() {
         ControlState.Builder state = ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
                 .setVersion(1)

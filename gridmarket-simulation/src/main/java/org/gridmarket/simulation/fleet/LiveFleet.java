@@ -55,14 +55,14 @@ public final class LiveFleet extends Fleet {
                 .getCompletion());
         connection.subscribeEvents(population::applyEvent, listener);
         for (long nowMillis = connection.pollClock(); nowMillis < endMillis.get(); nowMillis = connection.pollClock()) {
-            long dropMillis = windDropMillis.get();
-            if (dropMillis <= nowMillis && windDropMillis.compareAndSet(dropMillis, NEVER)) {
-                long startMillis = dropMillis == IMMEDIATELY ? nowMillis : dropMillis;
-                operations.startWindDrop(new WindDrop(startMillis + WIND_DROP_DURATION_MILLIS), nowMillis);
+            long dropStartMillis = takeDueTime(windDropMillis, nowMillis);
+            if (dropStartMillis != NEVER) {
+                operations.startWindDrop(new WindDrop(dropStartMillis + WIND_DROP_DURATION_MILLIS), nowMillis);
             }
             operations.sendDueOperations(nowMillis);
-            if (clearIfDue(herdMillis, nowMillis)) {
-                population.startHerd(nowMillis + HERD_DURATION_MILLIS);
+            long herdStartMillis = takeDueTime(herdMillis, nowMillis);
+            if (herdStartMillis != NEVER && herdStartMillis + HERD_DURATION_MILLIS > nowMillis) {
+                population.startHerd(herdStartMillis + HERD_DURATION_MILLIS);
             }
             population.sendDueCommands(nowMillis);
             Thread.sleep(FleetConnection.POLL_MILLIS);
@@ -70,8 +70,13 @@ public final class LiveFleet extends Fleet {
         operations.awaitCommits();
     }
 
-    private static boolean clearIfDue(AtomicLong triggerMillis, long nowMillis) {
-        return triggerMillis.getAndUpdate(millis -> millis <= nowMillis ? NEVER : millis) <= nowMillis;
+    /** Clears a trigger that is due and returns the time from which it applies, or else returns {@link #NEVER}. */
+    private static long takeDueTime(AtomicLong triggerMillis, long nowMillis) {
+        long dueMillis = triggerMillis.getAndUpdate(millis -> millis <= nowMillis ? NEVER : millis);
+        if (dueMillis > nowMillis) {
+            return NEVER;
+        }
+        return dueMillis == IMMEDIATELY ? nowMillis : dueMillis;
     }
 
     /** Removes nine tenths of the cheapest tranche of supply for the next six hours. */

@@ -60,10 +60,14 @@ final class OperationSender {
     }
 
     private void sendOperation(Operation.OnMarket operation, Timetable timetable) {
+        WindDrop drop = windDrop;
         CompletableFuture<Void> call = lastCallsByMarketId
                 .getOrDefault(operation.marketId(), CompletableFuture.completedFuture(null))
-                .thenCompose(previous ->
-                        connection.getClient().getOperations().applyFromTimetable(operation, timetable::findTimeMillis))
+                .thenCompose(previous -> connection
+                        .getClient()
+                        .getOperations()
+                        .applyFromTimetable(
+                                operation, part -> drop.computeTimeMillis(part, timetable.findTimeMillis(part))))
                 .thenAccept(omitted ->
                         omitted.stream().map(Timetable::describeOmission).forEach(skippedRows))
                 .exceptionally(failure -> {

@@ -31,6 +31,8 @@ final class ResultRecorder implements AutoCloseable {
     /** Longer than a slot, and than the delay with which a shard closes one. */
     private static final long CLOSED_SLOT_AGE_MILLIS = 86_400_000;
 
+    private static final long MAX_HORIZON_MILLIS = 72 * 3_600_000;
+
     private record HeldEvent(int shardId, DecodedEvent event) {}
 
     private final Path outputDirectory;
@@ -73,10 +75,12 @@ final class ResultRecorder implements AutoCloseable {
 
     private Settlement readSettlement(FleetConnection connection) throws InterruptedException {
         Set<Integer> shardIds = connection.listShardIds();
+        long nowMillis = connection.pollClock();
         SettlementPager pager = new SettlementPager(
                 (fromMillis, toMillis) -> Futures.await(
                         connection.getClient().getQueries().getSettlement(shardIds, fromMillis, toMillis)),
-                connection.pollClock() - CLOSED_SLOT_AGE_MILLIS);
+                nowMillis - CLOSED_SLOT_AGE_MILLIS,
+                nowMillis + MAX_HORIZON_MILLIS);
         for (int attempt = 1; ; attempt++) {
             long startNanos = System.nanoTime();
             Settlement result = pager.readPeriod(0, Limits.MAX_TIME_MILLIS);

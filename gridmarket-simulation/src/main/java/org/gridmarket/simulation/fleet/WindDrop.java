@@ -19,6 +19,14 @@ record WindDrop(long endMillis) {
                 : operation;
     }
 
+    /** Dates reduced supply 1 ms after its row, because a rerun of the row would overwrite a value of the same time. */
+    long computeTimeMillis(Operation.OnMarket operation, long rowMillis) {
+        return operation instanceof PublishSupply publication
+                        && publication.slots().stream().allMatch(slot -> slot.startMillis() < endMillis)
+                ? rowMillis + 1
+                : rowMillis;
+    }
+
     private SlotSupply reduceSupply(SlotSupply slot) {
         if (slot.startMillis() >= endMillis) {
             return slot;

@@ -18,13 +18,14 @@ class SettlementPagerTest {
             .toList();
 
     private long position;
+    private int queryCount;
     private int eventCountPerQuery;
 
     @Test
     void closedSlotsArePagedWhileEventsArrive() {
         eventCountPerQuery = 1;
 
-        Settlement settlement = new SettlementPager(this::queryPeriod, 145).readPeriod(0, 1000);
+        Settlement settlement = new SettlementPager(this::queryPeriod, 145, 150).readPeriod(0, 1000);
 
         assertThat(settlement.rows()).isEqualTo(ROWS);
         assertThat(settlement.positionsByShardId()).containsEntry(1, position);
@@ -32,14 +33,23 @@ class SettlementPagerTest {
 
     @Test
     void openSlotsArePagedOnlyAtOnePosition() {
-        SettlementPager pager = new SettlementPager(this::queryPeriod, 100);
+        SettlementPager pager = new SettlementPager(this::queryPeriod, 100, 120);
         assertThat(pager.readPeriod(0, 1000).rows()).isEqualTo(ROWS);
 
         eventCountPerQuery = 1;
         assertThat(pager.readPeriod(0, 1000)).isNull();
     }
 
+    @Test
+    void emptyTimeBeyondTheHorizonCostsNoQuery() {
+        Settlement settlement = new SettlementPager(this::queryPeriod, 100, 150).readPeriod(100, 1L << 40);
+
+        assertThat(settlement.rows()).isEqualTo(ROWS);
+        assertThat(queryCount).as("8 pages and their 7 refused periods").isEqualTo(15);
+    }
+
     private Settlement queryPeriod(long fromMillis, long toMillis) {
+        queryCount++;
         position += eventCountPerQuery;
         List<SettlementRow> rows = ROWS.stream()
                 .filter(row -> row.slotStartMillis() >= fromMillis && row.slotStartMillis() < toMillis)
