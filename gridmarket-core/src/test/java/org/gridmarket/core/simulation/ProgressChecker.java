@@ -3,7 +3,6 @@ package org.gridmarket.core.simulation;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -66,7 +65,6 @@ final class ProgressChecker {
 
     private final TestGrid grid;
     private final List<Violation> violations = new ArrayList<>();
-    private final Map<Integer, SafeTurns> turnsBySlot = new HashMap<>();
 
     /** The end of an overload takes a few ticks to reach the feeders. */
     private Map<String, MarketDetail> marketsOneSecondAgo = Map.of();
@@ -94,7 +92,6 @@ final class ProgressChecker {
             marketsOneSecondAgo = grid.getMarkets();
             List<RecordedEvent> events = runSecond();
             violations.clear();
-            turnsBySlot.clear();
             checkChanges();
             checkCoveredOverloads();
             checkOrders();
@@ -222,13 +219,14 @@ final class ProgressChecker {
         });
     }
 
+    /** The checker cannot tell whether an ancestor has confirmed a pending forecast. A step of 0 W needs both cases to allow none. */
     private long computeStepWatts(DueCurtailment curtailment) {
-        return turnsBySlot
-                .computeIfAbsent(
-                        curtailment.slot(),
-                        slot -> new SafeTurns(
-                                grid, getSlot(curtailment.marketId(), slot).startMillis()))
-                .computeTurnWatts(grid.getNode(curtailment.marketId()), curtailment.direction());
+        long startMillis = getSlot(curtailment.marketId(), curtailment.slot()).startMillis();
+        NodeModel node = grid.getNode(curtailment.marketId());
+        long watts = new SafeTurns(grid, startMillis, true).computeTurnWatts(node, curtailment.direction());
+        return watts > 0
+                ? watts
+                : new SafeTurns(grid, startMillis, false).computeTurnWatts(node, curtailment.direction());
     }
 
     private long computeMinStepWatts(Predicate<DueCurtailment> filter) {

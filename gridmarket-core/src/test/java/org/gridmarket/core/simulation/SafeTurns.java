@@ -24,6 +24,7 @@ final class SafeTurns {
 
     private final long startMillis;
     private final long endMillis;
+    private final boolean assumesConfirmation;
     private final Set<NodeModel> feeders = new HashSet<>();
 
     /** The power of the fills that cover the rest of the slot, without netting. */
@@ -32,7 +33,9 @@ final class SafeTurns {
     /** Nothing relies on a part-slot fill, so its curtailment is always safe. */
     private final Set<Flow> partSlotFlows = new HashSet<>();
 
-    SafeTurns(TestGrid grid, long slotStartMillis) {
+    /** @param assumesConfirmation whether a pending forecast that an ancestor may have confirmed counts as confirmed */
+    SafeTurns(TestGrid grid, long slotStartMillis, boolean assumesConfirmation) {
+        this.assumesConfirmation = assumesConfirmation;
         startMillis = Math.max(slotStartMillis, grid.getMarketMillis());
         endMillis = slotStartMillis + grid.getSlotMillis();
         long tradingMillis = (startMillis + 999) / 1000 * 1000;
@@ -92,7 +95,7 @@ final class SafeTurns {
             return MAX_TURN_WATTS;
         }
         long capacityWatts = flow.node().computeLowestCapacityWatts(startMillis, endMillis, flow.direction())
-                - flow.node().sumConfirmableBaseWatts(startMillis, flow.direction());
+                - (assumesConfirmation ? flow.node().sumConfirmableBaseWatts(startMillis, flow.direction()) : 0);
         long headroomWatts = Math.max(0, capacityWatts - getNetWatts(flow));
         return headroomWatts >= MAX_TURN_WATTS ? headroomWatts : headroomWatts + computeTurnWatts(flow, waitingFlows);
     }
