@@ -16,7 +16,7 @@ The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of
 | `SupplyAuditTest` | Counted only `SUPPLY_COST` in three tests | Weaker | They also expect exact counts of `DEVICE_PAYMENTS` and of all violations, on planted underpayments |
 | `MoneyPropertiesTest` | Any home may gain 0.1p | Weaker than needed. The old bound fails at seed 973, by 0.03p | Only a home whose neighbour released in that step, and so may have lost that amount |
 | `MultiDaySimulation` | Seed 4 no longer reached the demand cap | The test was wrong: the highest demand is 95% of the cap, even in 12 days | At most one of the four seeds may add up to five inflated orders at its end. With the cap disabled, no seed is capped |
-| `ProgressChecker`, negative capacity | Counts in the size of a turn, and a turn of 0 W waives progress | **Weaker.** Only `TIGHT` seed 148 ends with a waiver. No single curtailment is safe there, but an excess of 2 kW stays | `SafeTurns` shows from schedules and settings that one excess has no safe turn. Only that excess, the changes that wait for it and the trades of its slot are waived. `ProgressCheckerTest` fails with the old waiver |
+| `ProgressChecker`, negative capacity | Counts in the size of a turn, and a turn of 0 W waives progress | **Weaker.** Only `TIGHT` seed 148 ends with a waiver. No single curtailment is safe there, but an excess of 2 kW stays | `SafeTurns` shows from schedules and settings that one excess has no safe turn, which needs two shards. Only that excess, the changes that wait for it and the trades of its slot are waived. `ProgressCheckerTest` fails with the old waiver |
 | `ProgressChecker`, turn sizes | Longer timeouts for an ancestor's turn, for fills that depend on relief, and for an observed step | Weaker. The observed step comes from the engine itself. No seed fails without any one of them | All three are removed. Each excess has the timeout of its own largest safe turn, by the formula of `55f484b` |
 | `ProgressChecker`, minimum power | The order's own minimum replaces the tree's sum. An order that cannot reach it is exempt | Stricter on the whole, and equal for a minimum of 0. No seed fails without the exemption for a pending release | None |
 | `ProgressChecker`, delivered prices | An order may wait if an ended opposite fill sets its price | Follows the [new rule](bug-27-ended-fill-floor.md). 6 seeds fail without it | None |

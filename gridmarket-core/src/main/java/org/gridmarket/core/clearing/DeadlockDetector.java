@@ -9,7 +9,7 @@ import org.gridmarket.core.time.Horizon;
 /**
  * Finds the slots in which curtailments below a parent wait for each other.
  *
- * <p>Curtailing a buy needs export headroom, and curtailing a sell needs import headroom. Two markets cannot commit
+ * <p>Curtailing a buy needs export headroom, and curtailing a sell needs import headroom. Two shards cannot commit
  * atomically, so flows that net against each other are curtailed in turns, each as large as the headroom of both
  * directions together. With almost none, the slot is <i>deadlocked</i>.
  */

@@ -140,6 +140,24 @@ class JointReductionTest {
         grid.finishAudit();
     }
 
+    @Test
+    void moveToOneShardEndsTheWait() {
+        TestGrid grid = createGrid();
+        grid.moveMarket("north-2", grid.getShard("gsp"));
+        List<String> deviceIds =
+                List.of(placeFixedPower(grid, "north-1", -5000), placeFixedPower(grid, "north-2", 5000));
+        setLimitsBothWays(grid, "north", 1000);
+        deviceIds.forEach(grid::cancel);
+        grid.runTicks(60);
+        assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-2500L, 2500L);
+
+        grid.moveMarket("north-2", grid.getShard("north"));
+        grid.runPriceRounds();
+
+        assertThat(deviceIds).map(grid::sumEnergyWh).containsOnly(0L);
+        grid.finishAudit();
+    }
+
     private static TestGrid createGrid() {
         GridBuilder builder = new GridBuilder().addNode("gsp", null, 400_000).addNode("primary", "gsp", 400_000);
         for (String id : List.of("north", "south")) {
