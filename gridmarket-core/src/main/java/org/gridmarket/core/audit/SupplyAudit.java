@@ -220,7 +220,7 @@ public final class SupplyAudit {
         for (Map.Entry<String, Tree> entry : treesByRootId.entrySet()) {
             List<Comparison> comparisons = compareSlots(entry.getValue(), fromMillis);
             checkSupplier(entry.getKey(), comparisons, violations);
-            comparisons.forEach(comparison -> checkDevices(entry.getKey(), comparison, violations));
+            comparisons.forEach(comparison -> checkDevices(entry.getKey(), entry.getValue(), comparison, violations));
             slotCount += comparisons.size();
         }
         return slotCount;
@@ -322,7 +322,7 @@ public final class SupplyAudit {
     }
 
     /** Releases and curtailments count at their value, so that neither a release margin nor a refund hides a deficit. */
-    private void checkDevices(String rootId, Comparison comparison, Violations violations) {
+    private void checkDevices(String rootId, Tree tree, Comparison comparison, Violations violations) {
         Money money = comparison.slot.money;
         BigInteger rent = money.computeNetworkRent();
         BigInteger paid = money.paidToSupply()
@@ -334,7 +334,7 @@ public final class SupplyAudit {
         BigInteger tolerance = comparison.rounding.add(comparison.slot.rentPayments.computeUnfundedLimit(
                 comparison.startMillis,
                 comparison.startMillis + slotMillis,
-                hasCapacityChange(getTree(rootId), comparison.startMillis),
+                hasCapacityChange(tree, comparison.startMillis),
                 propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
             violations.add(

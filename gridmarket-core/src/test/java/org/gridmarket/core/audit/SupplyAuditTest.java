@@ -54,8 +54,10 @@ class SupplyAuditTest {
     /** Returns the number of checked slots. */
     private int settleAndCheck(long paidToSupply) {
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(paidToSupply, 0, paidToSupply, 0)));
-        rootShard.addAll(feederShard);
-        return rootShard.check(0, violations);
+        SupplyAudit cluster = new SupplyAudit();
+        cluster.addAll(rootShard);
+        cluster.addAll(feederShard);
+        return cluster.check(0, violations);
     }
 
     private void assertViolationCounts(int supplyCostCount, int devicePaymentCount) {
@@ -180,6 +182,27 @@ class SupplyAuditTest {
         settleAndCheck(COST + 30_000_000);
 
         assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
+        assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1"})
+    void unfundedReliefIsValidOnlyAfterADeratingOfItsSlot(int deratedSlot, int expectedViolationCount) {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        feederShard.addRelief(
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0), TRADE_MILLIS);
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
+        long startMillis = TestGrid.toSlotMillis(deratedSlot);
+        feederShard.apply(
+                new Operation.SetLimit("feeder", startMillis, startMillis + BaseLoad.PERIOD_MILLIS, 0, 0),
+                TRADE_MILLIS);
+        for (int tick = 0; tick < 80; tick++) {
+            grid.advanceClocks(MarketShard.TICK_MILLIS, 0);
+            grid.runTicks(1);
+            feederShard.acceptTick(grid.getQueries("feeder"));
+        }
+        settleAndCheck(COST);
+
         assertThat(violations.getCount(Check.DEVICE_PAYMENTS)).isEqualTo(expectedViolationCount);
     }
 }
