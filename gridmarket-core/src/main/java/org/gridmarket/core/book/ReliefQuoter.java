@@ -298,13 +298,22 @@ final class ReliefQuoter {
     }
 
     private int getEnergyCost(int row) {
-        return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
+        return Horizon.toDirection(row).getSign() * getEnergyPrice(row);
+    }
+
+    /** Relief has no net flow, so its energy has the supply point's price, whatever the slice has left. */
+    private int getEnergyPrice(int row) {
+        return book.maker.getCrossingPrice(Horizon.toSlot(row));
     }
 
     /** Returns the highest cost of relief that the operator's caps allow. */
     int computeMaxCost(int row) {
         return getEnergyCost(row)
-                + RentCurve.capRent(boundary, row, horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
+                + RentCurve.capRent(
+                        horizon.getRules(),
+                        row,
+                        getEnergyPrice(row),
+                        horizon.getRules().get(Parameter.MAX_RELIEF_RENT));
     }
 
     void closeSlot() {

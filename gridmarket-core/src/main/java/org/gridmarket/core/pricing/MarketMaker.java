@@ -137,6 +137,10 @@ public final class MarketMaker {
         return level;
     }
 
+    public int getCrossingPrice(int slot) {
+        return energy.getCrossingPrice(slot);
+    }
+
     /** Returns the cost without the feeder's own rent, at which a buy and a sell cross. */
     public int computeBoundaryCost(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);

@@ -22,14 +22,13 @@ public final class RentCurve {
         if (level == 0) {
             return 0;
         }
-        long topRent = boundary.getHorizon().getRules().get(Parameter.MAX_CURVE_RENT);
-        return capRent(boundary, row, topRent * level * level / (TOP_LEVEL * TOP_LEVEL));
+        Rules rules = boundary.getHorizon().getRules();
+        long topRent = rules.get(Parameter.MAX_CURVE_RENT);
+        return capRent(rules, row, boundary.getEnergyPrice(row), topRent * level * level / (TOP_LEVEL * TOP_LEVEL));
     }
 
     /** Returns {@code rent}, cut so that the price stays inside the operator's caps. */
-    public static int capRent(Boundary boundary, int row, long rent) {
-        Rules rules = boundary.getHorizon().getRules();
-        int energyPrice = boundary.getEnergyPrice(row);
+    public static int capRent(Rules rules, int row, int energyPrice, long rent) {
         int maxRent = Horizon.toDirection(row) == Direction.IMPORT
                 ? rules.get(Parameter.PRICE_CAP) - energyPrice
                 : energyPrice - rules.get(Parameter.PRICE_FLOOR);

@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -18,6 +19,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -198,6 +200,24 @@ class SliceValueTest {
         grid.runTicks(1);
 
         assertThat(grid.getLastEvent("a").sumAmounts()).isEqualTo(1000L * LOW_PRICE);
+    }
+
+    /** "a" fills the feeder at its command, and takes the slice 100 Wh into the high price. */
+    @Test
+    void reliefAtTheEndOfASliceIsCappedFromThePriceOfTheSupplyPoint() {
+        grid = GridBuilder.describeTree(400_000, 400_000, 4200)
+                .set(Parameter.MAX_RELIEF_RENT, 50_000)
+                .assignShards(4)
+                .build();
+        publishSupply(8000);
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("left");
+        grid.place("a", buy(2100));
+        grid.submit("a", Action.PLACE, "second", buy(1000), Command.NO_QUOTE);
+        grid.place("b", sell(1000).withLimitPrice(HIGH_PRICE + 1));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("b")).as("relief at an ask above the cap").isZero();
     }
 
     @Test
