@@ -3,6 +3,8 @@ package org.gridmarket.core.supply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.supply.SlotTrades.MAX_RELEASE_LOSS;
+import static org.gridmarket.core.supply.SlotTrades.MAX_RELIEF_RENT;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,6 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
-import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
@@ -45,19 +46,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MoneyPropertiesTest {
     private static final int BASE_WATTS = 30_000;
     private static final int SLOT_COUNT = 3;
-    private static final int MAX_RELIEF_RENT = 50_000;
 
     /** A small order pays up to 25p of spread at its command, measured from an announced import that may be outdated. */
     private static final long MAX_COMMAND_SPREAD = 2 * 25_000_000;
-
-    /** 0.1p, the most that a release loses to avoid a wait. */
-    private static final long MAX_RELEASE_LOSS = 100_000;
 
     private static final int DEPTH_TIMEOUT_MILLIS = 3000;
 
     private static final List<String> PARENT_IDS = List.of("gsp", "north", "south");
 
     private final List<Command> placements = new ArrayList<>();
+    private final Map<String, Integer> wattsByFeederId = new HashMap<>();
     private Random random;
     private TestGrid grid;
     private SupplyModel supply;
@@ -177,7 +175,7 @@ class MoneyPropertiesTest {
     }
 
     private SlotTrades createSlotTrades(int slot, int firstEventIndex, long oldImportWh) {
-        return new SlotTrades(grid.getEvents(), firstEventIndex, slot, supply, oldImportWh, 2L * feederCount);
+        return new SlotTrades(grid.getEvents(), firstEventIndex, slot, supply, oldImportWh, wattsByFeederId);
     }
 
     /** One command at a time sets off rationing, relief and the releases of other homes. Each home trades on one side. */
@@ -207,36 +205,24 @@ class MoneyPropertiesTest {
                             within(computeRounding()));
             SlotTrades trades = createSlotTrades(1, firstEventIndex, oldImportWh);
             reliefFillCount += trades.countReliefFills();
-            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step, firstEventIndex);
+            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step);
         }
         grid.finishAudit();
     }
 
     /** Until the next round, an opposite trade on the same feeder can gain the spread that another has paid. */
-    private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step, int firstEventIndex) {
+    private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step) {
         Map<String, Long> spreadsByFeederId = new HashMap<>();
         amountsByDeviceId.forEach((deviceId, amounts) ->
                 spreadsByFeederId.merge(grid.getLastEvent(deviceId).feederId(), amounts.spread(), Long::sum));
         amountsByDeviceId.forEach((deviceId, amounts) -> {
-            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId())
-                    - amounts.spread()
-                    + (hasNeighbourReleased(deviceId, firstEventIndex) ? MAX_RELEASE_LOSS : 0);
+            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId()) - amounts.spread();
             assertThat(amounts.actual())
                     .as("'%s' in step %d", deviceId, step)
                     .isBetween(
                             amounts.lowest() - computeRounding() - maxGain,
-                            amounts.highest() + computeRounding() + MAX_RELEASE_LOSS + amounts.spread());
+                            amounts.highest() + computeRounding() + amounts.spread());
         });
-    }
-
-    private boolean hasNeighbourReleased(String deviceId, int firstEventIndex) {
-        String feederId = grid.getLastEvent(deviceId).feederId();
-        return grid.getEvents().stream()
-                .skip(firstEventIndex)
-                .filter(event ->
-                        event.feederId().equals(feederId) && !event.deviceId().equals(deviceId))
-                .flatMap(event -> event.changes().stream())
-                .anyMatch(change -> change.kind() == FillKind.RELEASE);
     }
 
     private void placeOrCancelOrder() {
@@ -328,7 +314,7 @@ class MoneyPropertiesTest {
                                 .toList()));
         for (; feederCount < 4; feederCount++) {
             String feederId = "feeder-" + feederCount;
-            builder.addNode(feederId, PARENT_IDS.get(2 - feederCount % 3), chooseFeederWatts())
+            builder.addNode(feederId, PARENT_IDS.get(2 - feederCount % 3), chooseFeederWatts(feederId))
                     .addSetup(createEnrolment(feederId));
         }
         grid = builder.assignShards(random.nextInt(1, 6)).build();
@@ -336,8 +322,8 @@ class MoneyPropertiesTest {
         grid.advanceTo(toSlotMillis(1) - 100_000);
     }
 
-    private int chooseFeederWatts() {
-        return random.nextInt(minFeederWatts, 5 * minFeederWatts);
+    private int chooseFeederWatts(String feederId) {
+        return wattsByFeederId.computeIfAbsent(feederId, id -> random.nextInt(minFeederWatts, 5 * minFeederWatts));
     }
 
     private Operation createEnrolment(String feederId) {
@@ -376,7 +362,7 @@ class MoneyPropertiesTest {
         String feederId = "feeder-" + feederCount++;
         List<String> ancestorIds = PARENT_IDS.subList(0, random.nextInt(PARENT_IDS.size()) + 1);
         String parentId = ancestorIds.get(ancestorIds.size() - 1);
-        int watts = chooseFeederWatts();
+        int watts = chooseFeederWatts(feederId);
         NetworkNode node = new NetworkNode(feederId, parentId, NodeKind.FEEDER, watts, watts);
         grid.addMarket(
                 new Operation.AddMarket(node, ancestorIds, List.of()),

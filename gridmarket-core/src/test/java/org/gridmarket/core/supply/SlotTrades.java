@@ -10,16 +10,24 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.Side;
 
 /**
  * The bounds of each device's amount over a period in one slot, computed from the events and the published supply alone. A trade's
  * price lies between those of the lowest and the highest import that the trades of the period can reach. Relief has one price on both sides.
  */
 final class SlotTrades {
-    /** @param spread what the trades that may pay a spread cost above their value: those at a command, and after a timeout */
+    static final int MAX_RELIEF_RENT = 50_000;
+
+    /** 0.1p, the most that a release loses to avoid a wait. */
+    static final long MAX_RELEASE_LOSS = 100_000;
+
+    /** @param spread what the trades cost above their value, up to what the rules allow each of them */
     record Amounts(long actual, long lowest, long highest, long spread) {
         Amounts plus(Amounts other) {
             return new Amounts(
@@ -38,6 +46,10 @@ final class SlotTrades {
     /** The orders whose release began before the period. All its parts together are priced as one. */
     private final Set<String> releasingOrderIds = new HashSet<>();
 
+    private final Map<String, OrderTerms> termsByOrderId = new HashMap<>();
+    private final SupplyModel supply;
+    private final Map<String, Integer> wattsByFeederId;
+    private final long oldImportWh;
     private final long minPrice;
     private final long maxPrice;
 
@@ -48,10 +60,16 @@ final class SlotTrades {
             int slot,
             SupplyModel supply,
             long oldImportWh,
-            long roundingWh) {
+            Map<String, Integer> wattsByFeederId) {
+        this.wattsByFeederId = wattsByFeederId;
+        this.oldImportWh = oldImportWh;
+        this.supply = supply;
         long importWh = oldImportWh;
         for (int index = 0; index < events.size(); index++) {
             RecordedEvent event = events.get(index);
+            if (event.type() == EventType.ACCEPTED || event.type() == EventType.AMENDED) {
+                termsByOrderId.put(event.orderId(), event.command().terms());
+            }
             for (RecordedEvent.Change change : event.changes()) {
                 if (change.energyWh() == 0
                         || change.startMillis() < toSlotMillis(slot)
@@ -76,6 +94,7 @@ final class SlotTrades {
         long boughtWh = trades.stream()
                 .mapToLong(trade -> Math.max(0, trade.change.energyWh()))
                 .sum();
+        long roundingWh = 2L * wattsByFeederId.size();
         minPrice = supply.findPrice(importWh - boughtWh - roundingWh);
         maxPrice = supply.findPrice(oldImportWh + boughtWh + roundingWh);
     }
@@ -84,13 +103,36 @@ final class SlotTrades {
     Map<String, Amounts> sumAmountsByDeviceId(int timeoutEventIndex) {
         Map<String, Amounts> amountsByDeviceId = new TreeMap<>();
         for (Trade trade : trades) {
-            boolean paysSpread = trade.event.type() == EventType.ACCEPTED || trade.eventIndex >= timeoutEventIndex;
-            amountsByDeviceId.merge(trade.event.deviceId(), computeAmounts(trade, paysSpread), Amounts::plus);
+            Amounts amounts = computeAmounts(trade, computeMaxSpread(trade, trade.eventIndex >= timeoutEventIndex));
+            amountsByDeviceId.merge(trade.event.deviceId(), amounts, Amounts::plus);
         }
         return amountsByDeviceId;
     }
 
-    private Amounts computeAmounts(Trade trade, boolean paysSpread) {
+    private long computeMaxSpread(Trade trade, boolean timedOut) {
+        if (trade.event.type() == EventType.ACCEPTED) {
+            // 4p per kWh, between 25p and GBP 1.
+            return IntegerMath.clamp(4000 * trade.event.command().terms().energyWh(), 25_000_000, 100_000_000);
+        }
+        long releaseLoss = trade.change.kind() == FillKind.RELEASE ? MAX_RELEASE_LOSS : 0;
+        return timedOut
+                ? Math.max(releaseLoss, trade.change.energyWh() * findWorstSlicePrice(trade) - trade.cost)
+                : releaseLoss;
+    }
+
+    /** Returns the price that the trade's slice would reach with all the period's energy in its direction, and no balancing round. */
+    private long findWorstSlicePrice(Trade trade) {
+        int sign = Long.signum(trade.change.energyWh());
+        long energyWh = trades.stream()
+                .mapToLong(other -> Math.max(0, sign * other.change.energyWh()))
+                .sum();
+        long totalWatts =
+                wattsByFeederId.values().stream().mapToLong(Integer::longValue).sum();
+        return supply.findPrice(
+                oldImportWh + sign * energyWh * totalWatts / wattsByFeederId.get(trade.event.feederId()));
+    }
+
+    private Amounts computeAmounts(Trade trade, long maxSpread) {
         long amount = trade.change.amount();
         if (isRelief(trade)) {
             return new Amounts(amount, amount, amount, 0);
@@ -104,21 +146,34 @@ final class SlotTrades {
             long fullRefund = -Math.abs(energyWh) * (fillCosts.getMax() + 1);
             lowest = releasingOrderIds.contains(trade.event.orderId()) ? fullRefund : Math.max(lowest, fullRefund);
         }
-        return new Amounts(amount, lowest, highest, paysSpread ? Math.max(0, amount - trade.cost) : 0);
+        return new Amounts(amount, lowest, highest, IntegerMath.clamp(amount - trade.cost, 0, maxSpread));
     }
 
     long countReliefFills() {
         return trades.stream().filter(this::isRelief).count();
     }
 
-    /** Returns whether a queued order has filled outside the merit-order prices, and an opposite one at the same price. */
+    /**
+     * Returns whether a queued order has filled outside the merit-order prices, at the limit price of an order that relieves the congestion
+     * and within the cap, and whether the fills at that price net to zero. Each of them rounds its own energy.
+     */
     private boolean isRelief(Trade trade) {
         long price = trade.change.amount() / trade.change.energyWh();
-        return trade.event.type() == EventType.FILLED
-                && (price < minPrice || price > maxPrice)
-                && trades.stream()
-                        .anyMatch(other -> other.event.type() == EventType.FILLED
-                                && other.change.energyWh() * trade.change.energyWh() < 0
-                                && other.change.amount() >= price * other.change.energyWh());
+        List<Trade> fills = trades.stream()
+                .filter(other -> other.event.type() == EventType.FILLED
+                        && other.change.amount() == price * other.change.energyWh())
+                .toList();
+        Side offeringSide = price > maxPrice ? Side.SELL : Side.BUY;
+        return (price < minPrice || price > maxPrice)
+                && price >= minPrice - MAX_RELIEF_RENT
+                && price <= maxPrice + MAX_RELIEF_RENT
+                && fills.contains(trade)
+                && fills.stream()
+                        .map(fill -> termsByOrderId.get(fill.event.orderId()))
+                        .anyMatch(terms -> terms.side() == offeringSide && terms.limitPrice() == price)
+                && Math.abs(fills.stream()
+                                .mapToLong(fill -> fill.change.energyWh())
+                                .sum())
+                        <= fills.size();
     }
 }
