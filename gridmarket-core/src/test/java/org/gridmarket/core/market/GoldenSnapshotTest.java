@@ -17,6 +17,7 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.settlement.Money;
@@ -37,12 +38,15 @@ class GoldenSnapshotTest {
     /** The gzip of the chunks, each after its length as a big-endian int. */
     private static final Path FILE = Path.of("src/test/resources/snapshot-format-1.bin.gz");
 
+    /** Written by {@code 55f484b}: the root "feeder" has sold 3,500 of the 4,000 Wh at 5,000 in slot 1. The next price is 100,000. */
+    private static final Path ROOT_FEEDER_FILE = Path.of("src/test/resources/root-feeder-format-2.bin.gz");
+
     private static final Path DIGEST_FILE = Path.of("src/test/resources/rules-digest.txt");
 
     @Test
     void snapshotOfFormatVersionOneRestoresAndContinues() throws IOException {
         RecordingOutput output = new RecordingOutput();
-        MarketShard shard = MarketShard.restore(readChunks(), output);
+        MarketShard shard = MarketShard.restore(readChunks(FILE), output);
         ShardQueries queries = shard.getQueries();
 
         assertThat(queries.listMarketIds()).containsExactly("gsp", "substation", "left", "right");
@@ -66,6 +70,19 @@ class GoldenSnapshotTest {
         assertThat(releasedWhByDeviceId).isEqualTo(Map.of("a", -10_000L, "c", 5000L));
     }
 
+    @Test
+    void rootFeederOfFormatVersionTwoPaysTheSupplierFromItsStoredImport() throws IOException {
+        MarketShard shard = MarketShard.restore(readChunks(ROOT_FEEDER_FILE), new RecordingOutput());
+        shard.advanceClock(2, START_MILLIS, 0);
+        shard.tick();
+        shard.execute(new Command(
+                "b", 1, Action.PLACE, TestGrid.ORDER_ID, TestOrder.buy(1000).toTerms(), Command.NO_QUOTE));
+
+        long cost = 4000L * 5000 + 500L * 100_000;
+        assertThat(shard.getQueries().listSettlement(0, toSlotMillis(2)))
+                .containsExactly(new SettlementRow(toSlotMillis(1), "feeder", new Money(cost, 0, cost, 0)));
+    }
+
     /** A log stores inputs, so a replica with other behaviour would recompute other fills from it. */
     @Test
     void behaviourChangesOnlyWithRulesVersion() throws Exception {
@@ -80,8 +97,8 @@ class GoldenSnapshotTest {
                 .isEqualTo(Files.readString(DIGEST_FILE));
     }
 
-    private static List<ByteBuffer> readChunks() throws IOException {
-        try (InputStream stream = new GZIPInputStream(Files.newInputStream(FILE))) {
+    private static List<ByteBuffer> readChunks(Path file) throws IOException {
+        try (InputStream stream = new GZIPInputStream(Files.newInputStream(file))) {
             return Snapshots.splitChunks(stream.readAllBytes());
         }
     }
