@@ -153,11 +153,20 @@ public final class EntryApplier {
     }
 
     private EntryOutcome applyInputs(long index, LogEntry entry) {
+        // Messages and ticks depend on it too, and no snapshot holds it.
+        markets.setMemoryPressure(
+                switch (entry.getMemoryState()) {
+                    case MEMORY_OK -> MemoryPressure.NONE;
+                    case MEMORY_LOW -> MemoryPressure.HIGH;
+                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
+                });
+        long messageStartNanos = System.nanoTime();
         for (MessageBatch batch : entry.getMessageBatchesList()) {
             if (guard.admitNext()) {
                 markets.deliver(MessageRouter.decodeMessages(batch));
             }
         }
+        long priceRoundNanos = System.nanoTime() - messageStartNanos;
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
         entry.getOperationBatchesList()
                 .forEach(batch -> operationResults.add(operationExecutor.execute(batch, recoveryCount)));
@@ -169,17 +178,12 @@ public final class EntryApplier {
         }
         long commandStartNanos = System.nanoTime();
         markets.setDiskFull(entry.getDiskFull());
-        markets.setMemoryPressure(
-                switch (entry.getMemoryState()) {
-                    case MEMORY_OK -> MemoryPressure.NONE;
-                    case MEMORY_LOW -> MemoryPressure.HIGH;
-                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
-                });
         List<BatchOutcome> batchOutcomes = new ArrayList<>();
         entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
         long commandNanos = System.nanoTime() - commandStartNanos;
         if (!batchOutcomes.isEmpty() && guard.admitNext()) {
             markets.advancePriceRound();
+            priceRoundNanos += System.nanoTime() - commandStartNanos - commandNanos;
         }
         handoff.settleEndedSlots();
         output.finishEntry();
@@ -192,7 +196,8 @@ public final class EntryApplier {
                 batchOutcomes,
                 stateHash,
                 commandStartNanos - tickStartNanos,
-                commandNanos);
+                commandNanos,
+                priceRoundNanos);
     }
 
     /** Adds one market's state to the hash, each in turn, which finds a divergence that has caused no output yet. */

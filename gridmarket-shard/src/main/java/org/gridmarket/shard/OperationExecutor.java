@@ -60,7 +60,7 @@ final class OperationExecutor {
         }
         ChangeRecord executed = batch.hasTicket() ? changes.findRecord(batch.getTicket()) : null;
         if (executed != null) {
-            return parseResponse(executed);
+            return ChangeLedger.parseResponse(executed);
         }
         ChangeRecord.Builder record = ChangeRecord.newBuilder().setTicket(batch.getTicket());
         ApplyOperationsResponse response = applyOperations(batch, record);
@@ -84,16 +84,27 @@ final class OperationExecutor {
                             .setError("market '" + onMarket.marketId() + "' has left this shard")
                             .build();
                 }
-                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(
-                        message, markets.getQueries().getParameters().getSlotMillis());
-                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), subjects) : null;
+                long slotMillis = markets.getQueries().getParameters().getSlotMillis();
+                List<ChangeSubject> subjects = ChangeSubjects.listSubjects(message, slotMillis);
+                // A row that equals the present value undoes no change.
+                List<ChangeSubject> overwritten = batch.getTicket().getFromTimetable()
+                        ? ChangeSubjects.listSubjects(
+                                OperationCodec.encode(markets.getQueries().removeUnchangedValues(operation)),
+                                slotMillis)
+                        : subjects;
+                String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), overwritten) : null;
                 if (conflict != null) {
                     return result.setSuperseded(true)
                             .setError(conflict)
-                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), subjects))
+                            .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), overwritten))
                             .build();
                 }
-                markets.apply(operation);
+                if (!markets.apply(operation)) {
+                    // As for a deferred command, the response to a move makes every client retry.
+                    return result.setMarketMoved(true)
+                            .setError("a relief trade has locked an order of a device that the operation removes")
+                            .build();
+                }
                 output.onOperation(operation, bytes);
                 record.addAllSubjects(subjects);
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {
@@ -116,15 +127,6 @@ final class OperationExecutor {
             handoff.applyStep(step);
         } else {
             handoff.skipStep(step);
-        }
-    }
-
-    private static ApplyOperationsResponse parseResponse(ChangeRecord record) {
-        try {
-            return ApplyOperationsResponse.parseFrom(record.getResponse());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException(
-                    "the recorded response of change " + record.getTicket().getId() + " is malformed", exception);
         }
     }
 }

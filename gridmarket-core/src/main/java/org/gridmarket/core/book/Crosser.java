@@ -25,6 +25,9 @@ final class Crosser {
     /** Bounds the search for opposite releases of about equal power. Each step reads the slot's releases once. */
     private static final int MAX_RELEASE_SEARCH_STEPS = 16;
 
+    /** A step in one slot ends after about this many trades. The next step reads the book again, if the budget allows it. */
+    private static final int MAX_TRADES_PER_STEP = 8192;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -39,8 +42,8 @@ final class Crosser {
     /** Whether the slots before {@link #nextSlot} need another sweep. */
     private boolean changedDuringSweep;
 
-    /** A pending release of {@code watts} of an order's {@code heldWatts}. */
-    private record Release(int order, int heldWatts, int watts) {}
+    /** The trades of the running step. It outlives no input. */
+    private int stepTradeCount;
 
     Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
         this.book = book;
@@ -52,24 +55,30 @@ final class Crosser {
         schedule = book.workspace.schedule;
     }
 
-    /** Starts or continues a sweep over the slots. Each slot reads the whole book, so the shard's budget can interrupt it. */
+    /** Starts or continues a sweep over the slots. Each step reads the whole book, so the shard's budget can interrupt it. */
     void crossQueues() {
         WorkBudget budget = book.workspace.crossingBudget;
         changedDuringSweep &= nextSlot > 0;
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
-        for (; nextSlot >= 0 && !budget.isExhausted(); nextSlot = findSlot(nextSlot + 1)) {
-            budget.consume(orders.getRowCount());
+        while (nextSlot >= 0 && !budget.isExhausted()) {
+            stepTradeCount = 0;
             int oldNetWh = getNetWh(nextSlot);
             crossSlot(nextSlot);
+            budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
             if (getNetWh(nextSlot) != oldNetWh) {
                 // Each side rounds to whole Wh, and the difference can pass a tranche edge.
                 book.slices.recordTrade(nextSlot);
                 book.offers.refresh(nextSlot);
             }
+            nextSlot = findSlot(isStepFull() ? nextSlot : nextSlot + 1);
         }
         if (nextSlot < 0 && changedDuringSweep) {
             nextSlot = 0;
         }
+    }
+
+    private boolean isStepFull() {
+        return stepTradeCount >= MAX_TRADES_PER_STEP;
     }
 
     private int getNetWh(int slot) {
@@ -115,6 +124,9 @@ final class Crosser {
         int importIndex = 0;
         int exportIndex = 0;
         while (importIndex < candidates.size() && exportIndex < candidates.size()) {
+            if (isStepFull()) {
+                return;
+            }
             long importWatts = computeImportChange(candidates.get(importIndex), slot, start);
             long exportWatts = -computeImportChange(candidates.get(exportIndex), slot, start);
             int watts = (int) Math.min(importWatts, exportWatts);
@@ -136,7 +148,7 @@ final class Crosser {
         crossReleases(candidates, slot, start);
         IntSet firstSiblings = new IntOpenHashSet(0);
         candidates.retainAll(order -> orders.isReleasePending(order) && orders.hasSiblings(order));
-        for (int index = 0; index < candidates.size(); index++) {
+        for (int index = 0; index < candidates.size() && !isStepFull(); index++) {
             int firstSibling = orders.getFirstSibling(candidates.get(index));
             if (firstSiblings.add(firstSibling)) {
                 crossSiblings(firstSibling, slot, start);
@@ -146,21 +158,34 @@ final class Crosser {
 
     /** Crosses groups of opposite releases whose minimum powers match in no pair. The headroom takes their difference. */
     private void crossReleases(RankedOrders candidates, int slot, long start) {
-        List<Release> buys = new ArrayList<>();
-        List<Release> sells = new ArrayList<>();
+        List<Reduction> buys = new ArrayList<>();
+        List<Reduction> sells = new ArrayList<>();
         for (int index = 0; index < candidates.size(); index++) {
             int order = candidates.get(index);
-            int watts = (int) computeReleasedWatts(order, start);
-            if (watts > 0) {
-                (orders.getDirection(order) == Direction.IMPORT ? buys : sells)
-                        .add(new Release(order, schedule.getReliefWatts(start), watts));
+            releaser.collectRelease(order, start, orders.getDirection(order) == Direction.IMPORT ? buys : sells);
+        }
+        if (Math.max(buys.size(), sells.size()) > MAX_TRADES_PER_STEP) {
+            int oldTradeCount = stepTradeCount;
+            crossGroups(limitToStep(buys), limitToStep(sells), slot, start);
+            if (stepTradeCount > oldTradeCount) {
+                stepTradeCount = Math.max(stepTradeCount, MAX_TRADES_PER_STEP);
+                return;
             }
         }
+        // Groups that offset each other only as a whole cannot be divided into steps.
+        crossGroups(buys, sells, slot, start);
+    }
+
+    private static List<Reduction> limitToStep(List<Reduction> releases) {
+        return releases.subList(0, Math.min(releases.size(), MAX_TRADES_PER_STEP));
+    }
+
+    private void crossGroups(List<Reduction> buys, List<Reduction> sells, int slot, long start) {
         long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
         long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
-        long sellWatts = sumReleasableWatts(sells, Long.MAX_VALUE);
+        long sellWatts = Reduction.sumWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
-            long buyWatts = sumReleasableWatts(buys, sellWatts + freeExportWatts);
+            long buyWatts = Reduction.sumWatts(buys, sellWatts + freeExportWatts);
             if (sellWatts <= buyWatts + freeImportWatts
                     && buyWatts > 0
                     && awaitDepth(sells.get(0).order(), slot, start, sellWatts - buyWatts)) {
@@ -174,8 +199,23 @@ final class Crosser {
                 releaseGroup(sells, start, sellWatts, buyWatts);
                 return;
             }
-            sellWatts = sumReleasableWatts(sells, buyWatts + freeImportWatts);
+            sellWatts = Reduction.sumWatts(sells, buyWatts + freeImportWatts);
         }
+    }
+
+    /** Returns the least headroom that this search finds for a group of {@code releases} to cross with opposite ones, or 0. */
+    static long computeMinHeadroomWatts(List<Reduction> releases, List<Reduction> oppositeReleases) {
+        long minWatts = 0;
+        long groupWatts = Reduction.sumWatts(releases, Long.MAX_VALUE);
+        for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS; step++) {
+            long oppositeWatts = Reduction.sumWatts(oppositeReleases, groupWatts);
+            if (oppositeWatts == 0 || oppositeWatts == groupWatts) {
+                break;
+            }
+            minWatts = minWatts == 0 ? groupWatts - oppositeWatts : Math.min(minWatts, groupWatts - oppositeWatts);
+            groupWatts = Reduction.sumWatts(releases, oppositeWatts + minWatts - 1);
+        }
+        return minWatts;
     }
 
     /** Returns whether the groups wait, because their difference of {@code importWatts} trades on the slice. */
@@ -189,31 +229,15 @@ final class Crosser {
         return waiting;
     }
 
-    /** Takes releases in order while they fit. The result, passed as {@code maxWatts}, selects the same ones. */
-    private long sumReleasableWatts(List<Release> releases, long maxWatts) {
-        long watts = 0;
-        for (Release release : releases) {
-            watts += computeReleasableWatts(release, maxWatts - watts);
-        }
-        return watts;
-    }
-
-    private int computeReleasableWatts(Release release, long maxWatts) {
-        int watts = (int) Math.min(release.watts(), maxWatts);
-        return orders.isBelowMinimum(release.order(), release.heldWatts() - watts)
-                ? Math.max(0, release.heldWatts() - orders.getMinWatts(release.order()))
-                : watts;
-    }
-
     /**
      * Releases the first {@code crossedWatts} of a group of {@code groupWatts}. The last of those orders takes the rest of its
      * part from the headroom, so the opposite group must be released first. Later orders are left to the {@link Releaser}.
      */
-    private void releaseGroup(List<Release> releases, long start, long groupWatts, long crossedWatts) {
+    private void releaseGroup(List<Reduction> releases, long start, long groupWatts, long crossedWatts) {
         long releasedWatts = 0;
         for (int index = 0; releasedWatts < crossedWatts; index++) {
             int order = releases.get(index).order();
-            int watts = computeReleasableWatts(releases.get(index), groupWatts - releasedWatts);
+            int watts = releases.get(index).limitWatts(groupWatts - releasedWatts);
             if (watts > 0) {
                 int surplusWatts = (int) Math.max(0, releasedWatts + watts - crossedWatts);
                 release(order, start, watts - surplusWatts, surplusWatts);
@@ -227,13 +251,13 @@ final class Crosser {
         int releasing = firstSibling;
         int queued = firstSibling;
         while (releasing != OrderTable.NONE && queued != OrderTable.NONE) {
-            long releasedWatts = computeReleasedWatts(releasing, start);
+            long releasedWatts = releaser.computePendingWatts(releasing, start);
             if (releasedWatts == 0) {
                 releasing = orders.getNextSibling(releasing);
                 continue;
             }
             int sign = orders.getDirection(queued).getSign();
-            int watts = computeReleasedWatts(queued, start) > 0
+            int watts = releaser.computePendingWatts(queued, start) > 0
                     ? 0
                     : (int) Math.min(releasedWatts, computeAddedWatts(queued, slot, (int) releasedWatts));
             boolean crosses = watts > 0
@@ -260,21 +284,9 @@ final class Crosser {
 
     /** Returns the signed change in import, from {@code start} to the slot's end, that the order waits to make. */
     private long computeImportChange(int order, int slot, long start) {
-        long releasedWatts = computeReleasedWatts(order, start);
+        long releasedWatts = releaser.computePendingWatts(order, start);
         return orders.getDirection(order).getSign()
                 * (releasedWatts > 0 ? -releasedWatts : computeAddedWatts(order, slot, 0));
-    }
-
-    private long computeReleasedWatts(int order, long start) {
-        if (!orders.isReleasePending(order)) {
-            return 0;
-        }
-        ReleasePlan plan = book.workspace.releasePlan;
-        plan.compute(orders, order, book.readSchedule(order));
-        int fill = schedule.findFirstEndingAfter(start);
-        return fill < schedule.size() && schedule.getStart(fill) == start && schedule.givesRelief(fill)
-                ? schedule.getWatts(fill) - plan.getKeptWatts(fill)
-                : 0;
     }
 
     /** Returns the power that the order would add in {@code slot} once its siblings have released {@code freedWatts}. */
@@ -294,7 +306,7 @@ final class Crosser {
         book.readSchedule(order);
         book.workspace.homeBookings.load(book, order);
         book.workspace.homeBookings.assumeSiblingRelease(freedWatts);
-        return matcher.computeCrossableWatts(order, slot);
+        return book.lacksFillMemory(order, slot) ? 0 : matcher.computeCrossableWatts(order, slot);
     }
 
     /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */
@@ -311,7 +323,7 @@ final class Crosser {
             return;
         }
         long end = horizon.getEndSecond(slot);
-        book.workspace.crossingBudget.consume(TRADE_COST);
+        stepTradeCount++;
         trader.begin(order);
         book.workspace.homeBookings.load(book, order);
         trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
@@ -319,7 +331,7 @@ final class Crosser {
     }
 
     private void release(int order, long start, int crossedWatts, int surplusWatts) {
-        book.workspace.crossingBudget.consume(TRADE_COST);
+        stepTradeCount++;
         trader.begin(order);
         trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), crossedWatts, surplusWatts);
         orders.setDeferred(order, false);

@@ -12,6 +12,7 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -54,6 +55,9 @@ public final class Clearing implements Allocator {
     private boolean reviewing;
     private boolean forecastChanged;
 
+    /** Summing unchanged reports has no effect, so no snapshot holds this. */
+    private boolean periodReportsChanged;
+
     /** @param network takes a signal to a child on another shard */
     public Clearing(Boundary boundary, QuoteHistory quotes, BiConsumer<String, Update> network) {
         this.quotes = quotes;
@@ -82,6 +86,7 @@ public final class Clearing implements Allocator {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
         children = childrenById.values().toArray(Child[]::new);
         slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
+        periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief);
         deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
         summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
@@ -136,6 +141,34 @@ public final class Clearing implements Allocator {
         return signals.hasExcessBelow();
     }
 
+    /** Returns whether releases below this market wait for headroom in both directions of {@code slot}. */
+    public boolean hasOppositeReleases(int slot) {
+        int row = Horizon.toRow(slot, Direction.IMPORT);
+        return hasDeniedRelease(row) && hasDeniedRelease(Horizon.toOppositeRow(row));
+    }
+
+    /** Returns whether curtailments below this market wait for each other in {@code slot}. */
+    public boolean hasOppositeCurtailments(int slot) {
+        return boundary.getLink().getOutgoing(Horizon.toRow(slot, Direction.IMPORT), Summary.DEADLOCK_COUNT) > 0;
+    }
+
+    private boolean hasDeniedRelease(int row) {
+        return sums.hasPendingRelease(row) && Arrays.stream(children).anyMatch(child -> child.hasDeniedRelease(row));
+    }
+
+    /** Returns whether the capacity is known, and no relief round needs the allowances of {@code slot}. */
+    public boolean canMoveAllowances(int slot) {
+        return hasAllForecasts() && !relief.isLocked(Horizon.toRow(slot, Direction.IMPORT));
+    }
+
+    /** Grants {@code wattsByChildId} whatever the targets. The caller must give this market an allowance of {@code totalWatts}. */
+    public void grantWatts(int row, Map<String, Long> wattsByChildId, long totalWatts) {
+        Map<Child, Long> wattsByChild = new LinkedHashMap<>();
+        wattsByChildId.forEach((childId, watts) -> wattsByChild.put(getChild(childId), watts));
+        escrow.grantWatts(row, wattsByChild, totalWatts);
+        wattsByChild.keySet().forEach(child -> child.getLink().flush(network));
+    }
+
     public void receiveSummary(Link link, Update update) {
         Child child = getChild(link.getPeerId());
         List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();
@@ -147,6 +180,7 @@ public final class Clearing implements Allocator {
 
         headerChanged = true;
         forecastChanged |= update.hasForecast();
+        periodReportsChanged |= update.hasPeriodReport();
         if (update.hasSliceReport()) {
             slices.recordChildReport();
         }
@@ -266,6 +300,13 @@ public final class Clearing implements Allocator {
             headerChanged = false;
             summaries.writeHeader();
         }
+        if (periodReportsChanged) {
+            periodReportsChanged = false;
+            List<PeriodReport> reports = Arrays.stream(children)
+                    .map(child -> child.getLink().getPeriodReport())
+                    .toList();
+            boundary.getLink().setPeriodReport(PeriodReport.sumReports(reports));
+        }
     }
 
     private void reportRow(int row) {
@@ -314,6 +355,7 @@ public final class Clearing implements Allocator {
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
             child.getLink().setCurves(boundary.getLink().getCurves());
+            child.getLink().setPeriods(boundary.getLink().getPeriods());
             child.trackForecast(boundary.getCapacity());
             child.getLink().flush(network);
         }

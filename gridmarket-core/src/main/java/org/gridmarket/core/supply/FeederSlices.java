@@ -15,7 +15,6 @@ import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SliceReport;
 import org.gridmarket.core.allowance.SliceSignal;
 import org.gridmarket.core.allowance.SlotValues;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Bits;
@@ -60,7 +59,6 @@ public final class FeederSlices {
     private final WaitingTrades waitingFills = new WaitingTrades();
     private final WaitingTrades waitingReleases = new WaitingTrades();
 
-    private final ReplacedCurves replacedCurves = new ReplacedCurves();
     private final ReliefLoads reliefLoads = new ReliefLoads();
     private final BitSet requestedSlots = new BitSet();
 
@@ -160,7 +158,7 @@ public final class FeederSlices {
     }
 
     /** Returns the price of opposite trades that cross. They need no depth, so it does not depend on the slice. */
-    int getCrossingPrice(int slot) {
+    public int getCrossingPrice(int slot) {
         return hasEdges(slot) ? treePrices[slot] : getImportPrice(slot);
     }
 
@@ -220,6 +218,11 @@ public final class FeederSlices {
         }
     }
 
+    /** Returns whether the order has requested depth in {@code row} that the supply point has at its limit price. */
+    public boolean hasFillDemand(int order, int row) {
+        return waitingFills.hasDemand(horizon.toEpochSlot(Horizon.toSlot(row)), Horizon.toDirection(row), order);
+    }
+
     /** Sets the depth that the order's release needs in the row's direction, until {@link #beginReleasePass}. */
     public void requestReleaseDepth(int order, int row, long energyWh) {
         waitingReleases.setDemand(horizon.toEpochSlot(Horizon.toSlot(row)), Horizon.toDirection(row), order, energyWh);
@@ -264,7 +267,7 @@ public final class FeederSlices {
         BitSet affectedSlots = signalChanged ? findAffectedSlots(oldSignal) : new BitSet();
         for (int slot = 0; curvesChanged && slot < horizon.getSlotCount(); slot++) {
             if (!curves.hasSameSteps(oldCurves, firstEpochSlot + slot)) {
-                recordNewCurve(slot, oldCurves, oldSignal);
+                recordNewCurve(slot, oldCurves);
             }
         }
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
@@ -290,17 +293,10 @@ public final class FeederSlices {
         }
     }
 
-    private void recordNewCurve(int slot, SupplyCurves oldCurves, SliceSignal oldSignal) {
+    private void recordNewCurve(int slot, SupplyCurves oldCurves) {
         changedSlots.set(slot);
         long epochSlot = horizon.toEpochSlot(slot);
-        if (oldCurves.countTranches(epochSlot) > 1
-                && !oldSignal.round().isRepublished(epochSlot)
-                && signal.round().isRepublished(epochSlot)) {
-            replacedCurves.addSlot(
-                    new SupplierPayment(oldCurves, epochSlot, oldSignal, reportedWh[slot]), getNetWh(slot));
-        }
         if (!hasEdges(slot)) {
-            replacedCurves.discardSlot(epochSlot);
             suspendedSlots.clear(slot);
             rescaledSlots.clear(slot);
         } else if (signal.round().isRepublished(epochSlot)
@@ -370,15 +366,9 @@ public final class FeederSlices {
                 || (oldRound.isPreparing(epochSlot) && oldRound.isOpenUnlike(round))) {
             reportedWh[slot] = link.getSliceReport().importsWh().get(epochSlot);
         }
-        long reduction = 0;
-        if (!oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot)) {
-            reduction =
-                    oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
-        } else if (!round.isSuspended(epochSlot) || !round.isRepublished(epochSlot)) {
-            long oldCurveReduction = replacedCurves.removeSlot(epochSlot, signal, reportedWh[slot]);
-            // The parts sum to the cost only if the measuring round has reached every feeder.
-            reduction = round.isRepairing(epochSlot) && !round.isRepublished(epochSlot) ? oldCurveReduction : 0;
-        }
+        long reduction = oldRound.isRepublished(epochSlot) || round.isRepublished(epochSlot)
+                ? 0
+                : oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
         if (reduction != 0) {
             listener.onSupplyCostReduced(slot, reduction);
         }
@@ -593,25 +583,12 @@ public final class FeederSlices {
     }
 
     public void closeSlot() {
-        reportClosedSlot();
         listSlotSets().forEach(slots -> Bits.shiftDown(slots, 1));
         Bits.shiftDown(suspendedSlots, 1);
         removeDemands(horizon.toEpochSlot(0));
-        replacedCurves.discardSlot(horizon.toEpochSlot(0));
         reliefLoads.closeSlot(horizon.toEpochSlot(0));
         reportedWh = Arrays.copyOfRange(reportedWh, 1, reportedWh.length + 1);
         treePrices = Arrays.copyOfRange(treePrices, 1, treePrices.length + 1);
-    }
-
-    /** Writes what {@link ClosingCorrections} needs to the summary. */
-    private void reportClosedSlot() {
-        long epochSlot = horizon.toEpochSlot(0);
-        boolean measured = hasEdges(0) && !signal.round().isRepublished(epochSlot);
-        link.setOutgoingHeader(Summary.Header.CLOSED_FEEDER_COUNT, 1);
-        link.setOutgoingHeader(Summary.Header.CLOSED_CURVE_HASH, measured ? curves.hashSlot(epochSlot) : 0);
-        link.setOutgoingHeader(Summary.Header.CLOSED_IMPORT_WH, getNetWh(0));
-        link.setOutgoingHeader(
-                Summary.Header.CLOSED_SUPPLY_AMOUNT, measured ? getPayment(0).computeTotal(getNetWh(0)) : 0);
     }
 
     private List<BitSet> listSlotSets() {
@@ -638,7 +615,6 @@ public final class FeederSlices {
             waitingFills.transfer(codec);
             waitingReleases.transfer(codec);
             reliefLoads.transfer(codec);
-            replacedCurves.transfer(codec);
         } else {
             // A feeder that is a root takes part in no round, so its announced import stays 0.
             Arrays.setAll(reportedWh, slot -> boundary.isRoot() ? 0 : getNetWh(slot));
