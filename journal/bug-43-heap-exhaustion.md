@@ -18,9 +18,16 @@
   Each failed with its part of the fix taken out.
 - **Later tests.** `FullDiskTest.fullMemoryRefusesOnlyTheOperationsThatNeedMore` and `FullCellTest`. The first failed before the fix; the second and three
   more cases of `BookMemoryTest` with their parts taken out.
-- **Not covered.** Fills below full power count only once they exist, and supply beyond the horizon not at all. The entries in flight can pass the limit.
-  A token with very many devices can still reach the full limit with four orders each.
-  `BookMemoryTest` has expected failures for the first two: `estimateIncludesTheLowPowerFillsOfQueuedOrders` and `admissionCountsSupplyBeyondTheHorizon`.
+- **Fills below full power.** Headroom that is freed 100 W at a time gave an order a fill in every slot of its window, 20 times its reservation.
+  While memory is full, an order now books ahead only the fills that it has reserved, and any further slot at its gate, so no headroom perishes.
+  A larger reservation would refuse ordinary orders sooner, and would still miss a filled order that is curtailed and fills again.
+  `BookMemoryTest.lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull` has the former expected failure's workload and bound, with memory full. It failed
+  without the matcher's part of the fix.
+- **Supply and limits.** A root's stored tranches and each market's scheduled limits count, and supply beyond the next week is refused at 80%.
+  `admissionCountsSupplyBeyondTheHorizon` was an expected failure.
+- **Not covered.** The entries in flight can pass the limit. A token with very many devices can still reach the full limit with four orders each.
+  An operator's limits, and supply for the next week, are never refused. By reading, a snapshot and a restored shard hold a copy of the supply curve
+  for each link, which no estimate has: 147 KB for each link at the maximum of 256 tranches in 72 slots.
 - **Cost.** One pass over the markets, and over each book that has a queue, each second: 14 ms of CPU for 333,000 queued orders on 750 feeders.
   A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
 

@@ -115,6 +115,9 @@ final class Matcher {
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
+            if (evaluator.lacksFillMemory(slot)) {
+                continue;
+            }
             book.prefetchSlot(slot);
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
@@ -137,6 +140,10 @@ final class Matcher {
             // The awaited slot may be full when the wait ends, so the next pass must consider the order's other slots
             // too.
             book.markWindowImproved(order, ScanPriority.NONE);
+        }
+        if (needsMore(order) && book.lacksFillMemory(order, book.getEndSlot(order) - 1)) {
+            // No row changes when memory becomes free.
+            book.markWindowImproved(order, ScanPriority.ROUTINE);
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
@@ -341,7 +348,7 @@ final class Matcher {
     private boolean planFills(int order, long energyWh, long maxAdvanceWh) {
         long unfilledWh = energyWh;
         long advanceWh = maxAdvanceWh;
-        while (unfilledWh > 0 && !slots.isEmpty() && schedule.size() + plannedFills.size() < Schedule.MAX_SIZE) {
+        while (unfilledWh > 0 && !slots.isEmpty() && plannedFills.size() < book.countFreeFills(order)) {
             collectSegments(order, slots.pollCheapest());
             boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
             long plannedWh = segments.size() == 0
@@ -376,9 +383,9 @@ final class Matcher {
     private long computeFillableWh(int order, long advanceWh) {
         long limitedWh = 0;
         long unlimitedWh = 0;
-        for (int fillCount = schedule.size();
-                !slots.isEmpty() && fillCount < Schedule.MAX_SIZE;
-                fillCount += segments.size()) {
+        for (int freeCount = book.countFreeFills(order);
+                !slots.isEmpty() && freeCount > 0;
+                freeCount -= segments.size()) {
             collectSegments(order, slots.pollCheapest());
             // The segments of one slot share its headroom, so only the first is certain.
             if (segments.size() > 0) {

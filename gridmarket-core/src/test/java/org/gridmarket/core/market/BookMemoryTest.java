@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -51,7 +50,6 @@ class BookMemoryTest {
 
     @ParameterizedTest
     @EnumSource(names = {"NONE", "CRITICAL"})
-    @ExpectedFailure("one pass of the matcher can add more fills than the order has reserved")
     void lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull(MemoryPressure laterPressure) {
         int slotCount = 40;
         long fillWatts = 100;
