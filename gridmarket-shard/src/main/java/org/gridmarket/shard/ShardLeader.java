@@ -234,6 +234,11 @@ public final class ShardLeader {
         }
 
         @Override
+        public long getExcessLagEntries() {
+            return replica.getNodeExcessLagEntries();
+        }
+
+        @Override
         public MemoryState getMemoryState() {
             return replica.getMemoryState();
         }

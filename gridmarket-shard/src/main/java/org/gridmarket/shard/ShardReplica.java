@@ -37,7 +37,7 @@ public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SLOW_ENTRY_MILLIS = 500;
 
-    /** About 15 s of entries under load, so that a leader keeps its priority through a herd; see journal/order-path.md. */
+    /** About 15 s of entries under load, so that a leader has the whole core through a herd; see journal/order-path.md. */
     private static final long MAX_BACKGROUND_LAG_ENTRIES = 500;
 
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
@@ -230,16 +230,28 @@ public final class ShardReplica {
         }
     }
 
-    private boolean isLaggingFollower() {
+    /** Returns the most by which a follower on this node exceeds its tolerated lag, or 0 if each replica has a core. */
+    long getNodeExcessLagEntries() {
+        if (node.cpu().getCoreCount() >= node.replicas().size()) {
+            return 0;
+        }
+        return node.replicas().stream()
+                .mapToLong(ShardReplica::getExcessLagEntries)
+                .reduce(0, Math::max);
+    }
+
+    private long getExcessLagEntries() {
         if (leader != null) {
-            return false;
+            return 0;
         }
         ReplicaStatus status = getLog().getStatus();
         // A standby has as long again to copy a snapshot, or to start catching up.
         long deferrableEntries = status.hasDeferredEntries() ? 2 * StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
-        return status.state() != ReplicaStatus.State.FOLLOWER
-                || status.lastLogIndex() - Math.max(status.appliedIndex(), status.snapshotIndex())
-                        > MAX_BACKGROUND_LAG_ENTRIES + deferrableEntries;
+        long lagEntries = status.lastLogIndex() - Math.max(status.appliedIndex(), status.snapshotIndex());
+        return switch (status.state()) {
+            case CATCHING_UP, FOLLOWER, LEADER -> lagEntries - MAX_BACKGROUND_LAG_ENTRIES - deferrableEntries;
+            case PROBING, FAILED, CLOSED -> 0;
+        };
     }
 
     /** A cell rotates its shards' assignments, so each of its nodes comes last in one. */
@@ -270,7 +282,6 @@ public final class ShardReplica {
     private final class LogCallbacks implements StateMachine<Proposal> {
         private final long historySegmentBytes;
         private final BackgroundRunner backgroundRunner = new BackgroundRunner("apply");
-        private final PriorityBudget priorityBudget = new PriorityBudget(System.nanoTime());
         private SkippedInputs skippedInputs = new SkippedInputs();
 
         LogCallbacks(long historySegmentBytes) {
@@ -324,7 +335,7 @@ public final class ShardReplica {
                     proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
             EntryOutcome outcome;
             try {
-                outcome = hasPriority(entry)
+                outcome = hasPriority()
                         ? applyOrRecordFailure(index, term, entry)
                         : backgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
             } catch (IOException | RuntimeException exception) {
@@ -353,19 +364,13 @@ public final class ShardReplica {
         }
 
         /**
-         * A leader has priority until another replica of the node lags, and then only for ticks and within its budget.
-         * The follower is not raised instead, because a thread that is inside a long entry cannot raise its own, and would
-         * starve. An elected replica that has yet to apply its log always has priority, because its clients wait for that.
+         * A leader has priority, and so has an elected replica that has yet to apply its log, because clients wait for both.
          * On a node that leads nothing, the preferred leader catches up before the other replicas and the compiler.
          */
-        private boolean hasPriority(LogEntry entry) {
-            if (leader == null) {
-                return isElected()
-                        || (isPreferredLeader() && node.replicas().stream().noneMatch(ShardReplica::isElected));
-            }
-            return node.replicas().stream().noneMatch(ShardReplica::isLaggingFollower)
-                    || priorityBudget.recordUsage(BackgroundRunner.getThreadCpuNanos(), System.nanoTime())
-                    || entry.getTick();
+        private boolean hasPriority() {
+            return leader != null
+                    || isElected()
+                    || (isPreferredLeader() && node.replicas().stream().noneMatch(ShardReplica::isElected));
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
