@@ -18,3 +18,17 @@
 - **Test:** `ReliefTest.smallOrdersDoNotBlockFixedPowersThatMatch`, `unusableHeadroomDoesNotBlockAFixedPower` and `unusableOfferDoesNotBlockItsDeviceInAnotherSlot` fail without the fix. `ReliefSelectionTest`
   compares the search with an enumeration.
 - **Cost:** A round without a match takes two more steps for each of up to 16 rows. Subset sum is NP-hard, so the search covers each side's 32 best orders and the 32 largest others.
+
+## An offer above the opposite headroom
+
+- **Found by:** An independent comparison of random books with an exhaustive search.
+- **Symptom:** Under limits of 2 kW import and 3 kW export, a cheap offer of a fixed 7 kW kept a flexible one from trading. The buyer got 1 kWh of 3.
+- **Cause:** `ASK` listed offers without the bound that `LOCK_ASK` applies, which is known only after the recall. Every attempt chose the same offer.
+  A substation whose cut-off feeder held allowance had the same effect.
+- **Fix:** The search's recall asks every reachable child. A market that still lacks the headroom lists only the offers that fit for the rest of the round,
+  and `MatchSearch` lists the row again.
+- **Test:** `ReliefHeadroomTest`. Both tests named `...DoesNotBlockADearerOne` fail without the fix.
+- **Cost:** Up to three listings of a row whose match does not lock.
+- **Open:** An order whose minimum power exceeds the opposite headroom trades no relief through a parent. The sellers fill first, and a partition can
+  delay the purchase for the whole slot, so the sale alone must fit. Above the sum of both limits, either side alone would break one, and two feeders cannot fill
+  atomically. `buyerAboveBothLimitsGetsRelief` is an expected failure. A round also does not add free headroom to relief to reach a buyer's minimum.

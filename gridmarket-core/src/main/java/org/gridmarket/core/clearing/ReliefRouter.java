@@ -40,6 +40,8 @@ final class ReliefRouter implements ReliefExecutor {
 
     private final Map<String, ReliefParticipant> participantsById = new LinkedHashMap<>();
     private List<Long> lockedRowIds = new ArrayList<>();
+    /** The round's rows in which an exact recall has returned too little, so that further offers must fit what it did return. */
+    private List<Long> exhaustedRowIds = new ArrayList<>();
     /** Whether the running {@link ReliefStep#LOCK_ASK} is still recalling the sellers' allowance. */
     private boolean recalling;
 
@@ -245,6 +247,11 @@ final class ReliefRouter implements ReliefExecutor {
         if (step == ReliefStep.ASK || step == ReliefStep.BID) {
             // A quote shows no minimum power and no rank at a given cost, so any child may have the best orders.
             shares.forEach(share -> wattsByChild.put(share.child(), maxWatts));
+        } else if (step == ReliefStep.RECALL && request.exact()) {
+            // The summaries may predate the last round's trades, and a shortfall here makes the search skip an offer.
+            Arrays.stream(clearing.getChildren())
+                    .filter(child -> child.getLink().isResponsive())
+                    .forEach(child -> wattsByChild.put(child, maxWatts));
         } else {
             ReliefShare.selectShares(request, lot.withWatts(maxWatts), shares)
                     .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
@@ -266,11 +273,15 @@ final class ReliefRouter implements ReliefExecutor {
                 lot.watts(),
                 switch (request.step()) {
                     case RECALL -> lot.watts();
-                    case ASK ->
-                        ownRound
+                    case ASK -> {
+                        if (exhaustedRowIds.contains(lot.rowId())) {
+                            yield getGrantableWatts(request, oppositeRow);
+                        }
+                        yield ownRound
                                 ? lot.watts()
                                 : (long) boundary.getCapacity().getWatts(oppositeRow)
                                         - clearing.getPosition(oppositeRow);
+                    }
                     case BID, LOCK_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
                     case LOCK_ASK -> getGrantableWatts(request, oppositeRow);
                     case SELL -> getFreeWatts(oppositeRow);
@@ -343,6 +354,9 @@ final class ReliefRouter implements ReliefExecutor {
             executedLots.addAll(participant.takeResult(recalling ? ReliefStep.RECALL : request.step()));
         }
         if (recalling) {
+            request.lots().stream()
+                    .filter(lot -> request.exact() && computeRecallWatts(request, lot) > 0)
+                    .forEach(lot -> exhaustedRowIds.add(lot.rowId()));
             recalling = false;
             sendRequests(request);
             return pollResult(request);
@@ -373,6 +387,7 @@ final class ReliefRouter implements ReliefExecutor {
     private void closeRound() {
         invalidateLockedRows();
         lockedRowIds.clear();
+        exhaustedRowIds.clear();
         removeClosedParticipants();
         quotes.invalidate();
     }
@@ -385,5 +400,8 @@ final class ReliefRouter implements ReliefExecutor {
         lockedRowIds = codec.transferList(lockedRowIds, 0L, rowId -> codec.transfer((long) rowId));
         recalling = codec.transfer(recalling);
         deadlineMillis = codec.transfer(deadlineMillis);
+        if (codec.getVersion() > 2) {
+            exhaustedRowIds = codec.transferList(exhaustedRowIds, 0L, rowId -> codec.transfer((long) rowId));
+        }
     }
 }

@@ -18,6 +18,8 @@ final class MatchSearch {
     /** The next round continues with the other rows. */
     private static final int MAX_ROWS_PER_ROUND = 16;
 
+    private static final int MAX_LISTINGS_PER_ROW = 3;
+
     private final Boundary boundary;
 
     /** The most power and the highest bid of the row that is being searched, and of those that follow. */
@@ -25,6 +27,7 @@ final class MatchSearch {
 
     private List<ReliefLot> offers = List.of();
     private long lastRowId;
+    private int listingCount;
 
     MatchSearch(Boundary boundary) {
         this.boundary = boundary;
@@ -57,6 +60,17 @@ final class MatchSearch {
             return request.withLots(ReliefStep.SELL, List.of());
         }
         lastRowId = remainingLots.get(0).rowId();
+        listingCount = 0;
+        return planListing(request);
+    }
+
+    /** Follows a match that did not lock. A market that lacked the headroom for its offers now lists only those that fit. */
+    ReliefCall planRetry(ReliefCall request) {
+        return listingCount < MAX_LISTINGS_PER_ROW ? planListing(request) : planNextRow(request);
+    }
+
+    private ReliefCall planListing(ReliefCall request) {
+        listingCount++;
         return new ReliefCall(0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true);
     }
 
@@ -94,5 +108,6 @@ final class MatchSearch {
         remainingLots = ReliefLot.transferLots(codec, remainingLots);
         offers = ReliefLot.transferLots(codec, offers);
         lastRowId = codec.transfer(lastRowId);
+        listingCount = codec.transfer(listingCount);
     }
 }

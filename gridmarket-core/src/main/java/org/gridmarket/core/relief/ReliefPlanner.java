@@ -123,7 +123,10 @@ final class ReliefPlanner {
         if (!matchedLots.isEmpty()) {
             return request.withLots(ReliefStep.SELL, matchedLots);
         }
-        List<ReliefLot> retriedLots = !request.exact() && askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
+        if (request.exact()) {
+            return search.planRetry(request);
+        }
+        List<ReliefLot> retriedLots = askCount < MAX_ASK_COUNT ? prepareRetry() : List.of();
         return retriedLots.isEmpty() ? search.planNextRow(request) : createAsk(request.depth(), retriedLots);
     }
 
