@@ -155,7 +155,7 @@ final class SlotTrades {
 
     /**
      * Returns whether a queued order has filled outside the merit-order prices, at the limit price of an order that relieves the congestion
-     * and within the cap, and whether the fills at that price net to zero. Each of them rounds its own energy.
+     * and within the cap, and whether fills at that price net to zero. Each of them rounds its own energy.
      */
     private boolean isRelief(Trade trade) {
         long price = trade.change.amount() / trade.change.energyWh();
@@ -171,9 +171,19 @@ final class SlotTrades {
                 && fills.stream()
                         .map(fill -> termsByOrderId.get(fill.event.orderId()))
                         .anyMatch(terms -> terms.side() == offeringSide && terms.limitPrice() == price)
-                && Math.abs(fills.stream()
-                                .mapToLong(fill -> fill.change.energyWh())
-                                .sum())
-                        <= fills.size();
+                && canNetToZero(trade, fills);
+    }
+
+    /** Other fills can have the relief's price too, so any subset of {@code fills} with {@code trade} counts. */
+    private static boolean canNetToZero(Trade trade, List<Trade> fills) {
+        Set<Long> sumsWh = new HashSet<>(Set.of(trade.change.energyWh()));
+        for (Trade fill : fills) {
+            if (!fill.equals(trade)) {
+                sumsWh.addAll(sumsWh.stream()
+                        .map(sumWh -> sumWh + fill.change.energyWh())
+                        .toList());
+            }
+        }
+        return sumsWh.stream().anyMatch(sumWh -> Math.abs(sumWh) <= fills.size());
     }
 }
