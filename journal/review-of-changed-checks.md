@@ -46,13 +46,13 @@ A second model, which had written none of these, read them at `a2bf5157`. It pla
 | Check | Change | Verdict | Repair |
 |---|---|---|---|
 | `MultiDaySimulation`, `FaultSimulationTest` | Every run reaches the demand cap (`da0fb347`) | Accepted by a third reader | None |
-| `MoneyPropertiesTest.hasNeighbourReleased` | A gain of 0.1p needs a neighbour's release in that step | Stricter than the general allowance, but weaker than the first bound: it does not check that the neighbour lost anything | None |
+| `MoneyPropertiesTest.hasNeighbourReleased` | A gain of 0.1p needs a neighbour's release in that step | Stricter than the general allowance, but weaker than the first bound: it does not check that the neighbour lost anything | A home may gain only what a neighbour's release paid above its value, up to 0.1p each, and may lose only that in its own. A planted 0.09p on each larger trade fails this check in 46 of 200 seeds, and the old one in 9 |
 | `MoneyPropertiesTest`, supplier | Checked in every step, at a slot's end and at a republication | Stricter | None |
-| `SlotTrades` | A new check of each home, which allows a spread at a command and, with several shards, after 3 s | Adds coverage, with two gaps. The allowed spread is computed from the amount charged, so no overcharge of such a trade can fail. A relief price only needs an opposite fill that matches it | **Open.** Only the property of a home that trades alone bounds the spread |
+| `SlotTrades` | A new check of each home, which allows a spread at a command and, with several shards, after 3 s | Adds coverage, with two gaps. The allowed spread is computed from the amount charged, so no overcharge of such a trade can fail. A relief price only needs an opposite fill that matches it | A spread is bounded by the documented amount at a command, and by the slice's worst price after a timeout. Relief needs an offer's limit price within the cap, and zero net energy. Of 200 seeds, a doubled allowance fails 22, relief £100/MWh dearer 98, and £20/MWh after a timeout 1; the old check failed none. It also found a [wrong relief price](bug-slice-price-leaks.md) |
 | `ChangeSender` | Dates a call when the client subscribes to its body, not 0.5 s later | Stricter. An earlier time orders more pairs, so a delayed write can cause a false alarm but hides nothing | None |
 | `ReleasedResponses` | Derives each difference from the new events | Stricter than before. For an order that traded since the upgrade, it compares the totals of the schedule and of the open statement lines, but not their times. Its retry would accept a response that is wrong only briefly | None |
 | `TestGrid.canConflictWithLock` | A deferral needs several shards and a conflicting queued order of the home | Stricter than the plain retry. It does not check that a lock exists, so it accepts a needless deferral of such a command for 20 ticks | None |
-| `FleetCommandTest` | Repeats the first run until it has a fill | **Weaker.** A first run that omits all its fills now passes if a resumed one writes them. The race behind the one failure was inferred, not reproduced. Only the test's timeout ended the loop | At most 20 runs. **Open:** the omission |
+| `FleetCommandTest` | Repeats the first run until it has a fill | **Weaker.** A first run that omits all its fills now passes if a resumed one writes them. The race behind the one failure was inferred, not reproduced. Only the test's timeout ended the loop | The race reproduced in 1 of 8 runs: all 321 orders were queued, the settlement was empty too, and the first fill came within 58 ms. The test now sends the earliest rows, awaits a fill in the cluster, and checks a single run strictly. A planted omission of the run's own fills fails |
 | `OlderScenarioTest` | Waits until no forecast is pending, and checks the load's result | Stricter: a pending forecast showed the higher load, which hid an overwrite | None |
 | `ScriptedCluster` | Finds a repeated decision by device, sequence and `DecodedEvent.isDecisionOf` | As strict. The fake shares that method with the product, so it cannot reveal a fault in it | None |
 | `HttpApiTest` | Sums `energyKwh` under `changes` only | As strict: `requestedTerms` are no trades | None |

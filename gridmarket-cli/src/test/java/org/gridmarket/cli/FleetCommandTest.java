@@ -36,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class FleetCommandTest {
     private static final String CLOCK_START = "2027-01-12T19:00:00Z";
-    private static final int MAX_RUNS_WITHOUT_FILL = 20;
 
     @TempDir
     Path directory;
@@ -98,10 +97,22 @@ class FleetCommandTest {
     }
 
     private void assertSettlementCoversFills(String outputName) throws IOException {
+        assertThat(sumColumn(outputName + "/fills.csv", 10)).isNotZero();
+        assertSettlementEqualsFills(outputName);
+    }
+
+    private void assertSettlementEqualsFills(String outputName) throws IOException {
         String settlement = outputName + "/settlement.csv";
         assertThat(sumColumn(outputName + "/fills.csv", 10))
-                .isNotZero()
                 .isEqualByComparingTo(sumColumn(settlement, 2).subtract(sumColumn(settlement, 3)));
+    }
+
+    private static boolean hasSettlement(GridClient client) {
+        return !client.getQueries()
+                .getSettlement(0, Limits.MAX_TIME_MILLIS)
+                .join()
+                .rows()
+                .isEmpty();
     }
 
     private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
@@ -128,13 +139,12 @@ class FleetCommandTest {
     void decidesEachRowOnceOverResumedAndPartitionedRunsWithALeaderKilled() throws Exception {
         Instant until = Instant.parse(CLOCK_START).plusSeconds(300);
         long rowCount = countDueRows(until);
-        try (LocalCluster cluster = startCluster(60)) {
-            // The run ends with its last decision, which can precede the first fill. A rerun sends no row again.
-            int runCount = 0;
-            do {
-                assertThat(runCount++).as("runs without a fill").isLessThan(MAX_RUNS_WITHOUT_FILL);
-                runFleet("first", "--until", "2027-01-12T17:00:00Z");
-            } while (readRows("first/fills.csv").isEmpty());
+        try (LocalCluster cluster = startCluster(60);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            // A run ends with its last decision, and a new cluster queues all orders until its slices are balanced.
+            runFleet("early", "--until", "2027-01-12T16:00:00Z");
+            waitUntil(() -> hasSettlement(client));
+            runFleet("first", "--until", "2027-01-12T17:00:00Z");
             CompletableFuture<String> part = CompletableFuture.supplyAsync(
                     () -> runFleet("part-1", "--until", until.toString(), "--partition", "1/2"));
             cluster.killNode("node-1");
@@ -157,6 +167,7 @@ class FleetCommandTest {
                 "--output-directory",
                 directory.resolve("replayed"));
 
+        assertSettlementEqualsFills("early");
         for (String outputName : List.of("first", "merged", "whole")) {
             assertSettlementCoversFills(outputName);
             List<String> fills = readRows(outputName + "/fills.csv");
@@ -205,12 +216,7 @@ class FleetCommandTest {
                     .redirectOutput(log.toFile())
                     .start();
             try {
-                waitUntil(() -> !fleet.isAlive()
-                        || !client.getQueries()
-                                .getSettlement(0, Limits.MAX_TIME_MILLIS)
-                                .join()
-                                .rows()
-                                .isEmpty());
+                waitUntil(() -> !fleet.isAlive() || hasSettlement(client));
             } finally {
                 fleet.destroy();
             }
