@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
@@ -38,6 +39,9 @@ final class DepthWait {
 
     /** A superset of the orders with a deadline. Every command resets one, and a herd makes the map too large to search for each. */
     private final BitSet timedOrders = new BitSet();
+
+    /** By order with a deadline, the running slot's headroom that its waiting fill needs, as signed import. */
+    private final NavigableMap<Long, Long> reservedWattsByOrder = new TreeMap<>();
 
     /** Whether a slot has been retried since {@link #pollRetry}. */
     private boolean retryDue;
@@ -104,6 +108,34 @@ final class DepthWait {
                         : deadline);
     }
 
+    /** Keeps {@code watts} more of the running slot's headroom from other orders, until the order's next fill or its timeout. */
+    void reserveHeadroom(int order, long watts) {
+        if (deadlinesByOrder.containsKey((long) order)) {
+            reservedWattsByOrder.merge(
+                    (long) order, book.orders.getDirection(order).getSign() * watts, Long::sum);
+        }
+    }
+
+    /** The entry stays, so that {@link #finishPass} offers what the order leaves to the queue. */
+    void releaseHeadroom(int order) {
+        if (!reservedWattsByOrder.isEmpty()) {
+            reservedWattsByOrder.replace((long) order, 0L);
+        }
+    }
+
+    /** Returns the headroom of {@code row} that the orders other than {@code excludedOrder} have reserved. */
+    long sumReservedWatts(int row, int excludedOrder) {
+        if (Horizon.toSlot(row) > 0) {
+            return 0;
+        }
+        int sign = Horizon.toDirection(row).getSign();
+        long watts = 0;
+        for (Map.Entry<Long, Long> entry : reservedWattsByOrder.entrySet()) {
+            watts += entry.getKey() == excludedOrder ? 0 : Math.max(0, sign * entry.getValue());
+        }
+        return watts;
+    }
+
     /** Gives the order's next wait a whole timeout. */
     void resetTimeout(int order) {
         if (timedOrders.get(order)) {
@@ -152,9 +184,13 @@ final class DepthWait {
     /** Ends the waits that have expired before a pass over the queue, or all if it has left no trade waiting. */
     void finishPass() {
         deadlinesByOrder.values().removeIf(deadline -> !isWaiting() || hasPassed(deadline));
+        if (reservedWattsByOrder.keySet().retainAll(deadlinesByOrder.keySet())) {
+            book.offers.markImproved(0, 1, ScanPriority.PROMPT);
+        }
     }
 
     void closeSlot() {
+        reservedWattsByOrder.clear();
         Bits.shiftDown(waitingSlots, 1);
     }
 
@@ -166,6 +202,7 @@ final class DepthWait {
         if (codec.getVersion() > 2) {
             codec.transferMap(deadlinesByOrder, blank, deadline -> deadline.transfer(codec));
             deadlinesByOrder.tailMap(0L).keySet().forEach(order -> timedOrders.set(order.intValue()));
+            codec.transferMap(reservedWattsByOrder, 0L, watts -> codec.transfer((long) watts));
             retryDue = codec.transfer(retryDue);
         } else if (codec.getVersion() == 2) {
             // That version has one deadline for the feeder, which still causes a retry.

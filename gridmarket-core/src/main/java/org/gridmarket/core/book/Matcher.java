@@ -110,6 +110,7 @@ final class Matcher {
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         waitingWh = 0;
         comparedSpread = 0;
+        book.depthWait.releaseHeadroom(order);
         lockedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
@@ -230,6 +231,11 @@ final class Matcher {
             deferredWh += deferBeyondLimitPrice(order, segment, energyWh + deferredWh, availableWh);
         }
         waitingWh += deferredWh;
+        if (deferredWh > 0 && segments.getSlot() == 0 && getSecondsAfterWait(segment) > 0) {
+            // The fill that waits is rounded apart from the one that executes now.
+            book.depthWait.reserveHeadroom(
+                    order, Units.computePowerWatts(deferredWh + 1, getSecondsAfterWait(segment)));
+        }
         if (energyWh < availableWh) {
             slotDemandWh += availableWh - energyWh;
             book.slices.requestFillDepth(
@@ -297,11 +303,15 @@ final class Matcher {
         if (segments.getSlot() > 0 || !book.slices.hasShare()) {
             return true;
         }
-        int seconds = segments.getSeconds(segment) - DepthWait.MARKET_TIMEOUT_MILLIS / 1000;
+        int seconds = getSecondsAfterWait(segment);
         return book.maker.computeSpread(getSegmentRow(order), energyWh) > MIN_COMMAND_SPREAD
                 && energyWh
                         <= Units.computeEnergyWh(
                                 computeMaxWatts(order, segment) - segments.getHeldWatts(segment), seconds);
+    }
+
+    private int getSecondsAfterWait(int segment) {
+        return segments.getSeconds(segment) - DepthWait.MARKET_TIMEOUT_MILLIS / 1000;
     }
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */
@@ -399,7 +409,9 @@ final class Matcher {
     }
 
     private long computeMaxWatts(int order, int segment) {
-        long headroom = Math.max(0, book.offers.getHeadroom(getSegmentRow(order), orders.getLevel(order)));
+        int row = getSegmentRow(order);
+        long headroom = Math.max(
+                0, book.offers.getHeadroom(row, orders.getLevel(order)) - book.depthWait.sumReservedWatts(row, order));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         int heldWatts = segments.getHeldWatts(segment);
         long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));

@@ -21,6 +21,7 @@ import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -366,6 +367,30 @@ class SliceValueTest {
         grid.runPriceRounds();
 
         assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation"})
+    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToANeighbour(String nodeId) {
+        assertWaitingFillKeepsHeadroom(nodeId, "b");
+    }
+
+    @Test
+    @ExpectedFailure("a parent recalls unsold allowance for a higher rank, also while a fill waits for depth")
+    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder() {
+        assertWaitingFillKeepsHeadroom("substation", "c");
+    }
+
+    private void assertWaitingFillKeepsHeadroom(String nodeId, String laterDeviceId) {
+        buildSuppliedTree(4, 8000);
+        grid.setLimits(nodeId, 20_000, 20_000);
+        grid.runPriceRounds();
+        assertThat(grid.place("a", buy(3500).withSlots(0, 0)).queuedWh()).isPositive();
+        grid.place(laterDeviceId, buy(50_000).withPower(100_000).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+        assertThat(grid.sumEnergyWh(laterDeviceId)).isEqualTo(6500);
     }
 
     @Test
