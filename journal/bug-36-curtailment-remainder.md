@@ -25,4 +25,7 @@ An independent test of the engine then found three more, with fixed powers. Thei
 | `Crosser` refilled a pair that a curtailment had taken, without end | Nothing crosses during a curtailment in the slot | `curtailmentOfFixedPowersEndsBelowAnOverload` |
 | An ancestor's answer to a raised floor arrived after crossing or relief had refilled the pair, and raised the floor again | Both pause in the slot for 3 s after a curtailment | `curtailmentOfFixedPowersEndsWithDelayedSignals` |
 
+One of 6,000 random scenarios with narrow limits had that cycle with an ordinary fill. The queue refilled a remainder, and the late cut of the buy
+that relied on it took its headroom from that refill. The pause now covers such a refill. `curtailmentEndsIfTheRemainderCouldBeRefilled` fails without that.
+
 The pause is a timeout, so signals that always take longer than 3 s could still keep that cycle going.

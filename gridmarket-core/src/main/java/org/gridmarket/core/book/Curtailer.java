@@ -57,7 +57,10 @@ final class Curtailer {
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        book.recentCurtailments.removeExpired(horizon.getClock().getRealMillis());
+        if (book.recentCurtailments.removeExpired(horizon.getClock().getRealMillis())
+                && (hasRemainder() || orders.getReleasePendingCount() > 0)) {
+            book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.PROMPT);
+        }
         if (!(due || blocked) || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }

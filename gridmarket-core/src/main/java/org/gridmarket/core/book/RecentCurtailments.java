@@ -18,10 +18,13 @@ final class RecentCurtailments {
         expiryMillis[slot] = realMillis + SIGNAL_DELAY_MILLIS;
     }
 
-    void removeExpired(long realMillis) {
+    /** Returns whether a slot has expired. */
+    boolean removeExpired(long realMillis) {
+        boolean expired = false;
         int slotCount = 0;
         for (int slot = 0; slot < expiryMillis.length; slot++) {
             if (realMillis >= expiryMillis[slot]) {
+                expired |= hasSlot(slot);
                 expiryMillis[slot] = NO_EXPIRY;
             } else {
                 slotCount = slot + 1;
@@ -30,6 +33,7 @@ final class RecentCurtailments {
         if (slotCount < expiryMillis.length) {
             expiryMillis = Arrays.copyOf(expiryMillis, slotCount);
         }
+        return expired;
     }
 
     boolean hasSlot(int slot) {

@@ -59,7 +59,7 @@ final class SlotEvaluator {
         if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
         }
-        if (book.reliefReservations.conflictsWithLock(order, slot)) {
+        if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRecentRemainder(slot)) {
             return Constraint.NO_HEADROOM;
         }
         cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
@@ -84,11 +84,20 @@ final class SlotEvaluator {
         return !namesQuote() && book.lacksFillMemory(order, slot);
     }
 
+    /** The cuts that a fill below the minimum power has requested may still arrive, and would take their headroom from a refill. */
+    private boolean holdsRecentRemainder(int slot) {
+        return book.workspace.schedule.size() > 0
+                && orders.getMinWatts(order) > 0
+                && book.recentCurtailments.hasSlot(slot)
+                && orders.isBelowMinimum(order, getHeldWatts(slot));
+    }
+
+    private int getHeldWatts(int slot) {
+        return book.workspace.schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
+    }
+
     boolean cannotReachMinimum(int slot, int row) {
-        return offers.lacksHeadroom(row, level, orders.getMinWatts(order))
-                && book.workspace.schedule.getPeakWatts(
-                                book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot))
-                        == 0;
+        return offers.lacksHeadroom(row, level, orders.getMinWatts(order)) && getHeldWatts(slot) == 0;
     }
 
     private Constraint findHeadroomConstraint(int row) {

@@ -193,6 +193,25 @@ class MinimumPowerAllowanceTest {
         assertEventsEnd(grid);
     }
 
+    /** The cut of the buy that relies on the remainder needs export headroom, which the supply point takes from the refilled sell. */
+    @Test
+    void curtailmentEndsIfTheRemainderCouldBeRefilled() {
+        TestGrid grid = GridBuilder.describeTree(20_000, 20_000, 20_000)
+                .addNode("third", "gsp", 20_000)
+                .addDevices("third", "e")
+                .build();
+        placeFixedOrder(grid, "seller", Side.SELL, 6000, ServiceLevel.SILVER);
+        grid.place("e", buy(1000).withPower(2000));
+        grid.setLimits("gsp", 1400, 4000);
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 20_000, 5400);
+        grid.runTicks(4);
+        grid.setLimits("left", 20_000, 20_000);
+
+        assertEventsEnd(grid);
+    }
+
     @Test
     void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
         assertCancelledFillsAreReleased(
