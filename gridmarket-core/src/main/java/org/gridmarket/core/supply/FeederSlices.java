@@ -281,6 +281,9 @@ public final class FeederSlices {
         if (signal.round().isOpenUnlike(oldSignal.round())) {
             prepare();
         }
+        if (signalChanged) {
+            addProvisionalSlots(affectedSlots, oldSignal);
+        }
         affectedSlots.set(curvesChanged ? 0 : firstNewSlot, horizon.getSlotCount());
         for (int slot = affectedSlots.nextSetBit(0); slot >= 0; slot = affectedSlots.nextSetBit(slot + 1)) {
             if (curves.countTranches(firstEpochSlot + slot) > 0) {
@@ -326,6 +329,17 @@ public final class FeederSlices {
         suspendedSlots.set(slot);
         requestedSlots.set(slot);
         reportDue = true;
+    }
+
+    /** Adds the suspended and republished slots, whose {@linkplain #getEdges edges} depend on more than a round's transfers. */
+    private void addProvisionalSlots(BitSet slots, SliceSignal oldSignal) {
+        slots.or(suspendedSlots);
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (signal.round().isRepublished(epochSlot) != oldSignal.round().isRepublished(epochSlot)) {
+                slots.set(slot);
+            }
+        }
     }
 
     private BitSet findAffectedSlots(SliceSignal oldSignal) {
