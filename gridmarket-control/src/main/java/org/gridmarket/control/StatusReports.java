@@ -31,8 +31,8 @@ public final class StatusReports {
 
     public static final String PAUSED_LEADER = "its leader is paused, and decides nothing";
 
-    /** Starts a problem that is permanent, so no command waits for its end. */
-    public static final String LOST_TRADES = "replay lacks trades that markets ";
+    /** Ends a problem that is permanent, so no command waits for its end. */
+    public static final String LOST_TRADES = "; only the restore of an earlier backup corrects that";
 
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
@@ -116,14 +116,15 @@ public final class StatusReports {
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
         List<String> incompleteIds =
                 leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
-        if (count == 0 && !incompleteIds.isEmpty()) {
-            return LOST_TRADES + incompleteIds
-                    + " made before a lost move"
-                    + leader.getState()
-                            .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
-                            .map(gap -> ", and " + gap)
-                            .orElse("")
-                    + "; only the restore of an earlier backup corrects that";
+        List<String> losses = new ArrayList<>();
+        if (!incompleteIds.isEmpty()) {
+            losses.add("replay lacks trades that markets " + incompleteIds + " made before a lost move");
+        }
+        leader.getState()
+                .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
+                .ifPresent(losses::add);
+        if (count == 0 && !losses.isEmpty()) {
+            return String.join(", and ", losses) + LOST_TRADES;
         }
         return count == 0 ? "" : count + " markets are reconciling their allowances";
     }

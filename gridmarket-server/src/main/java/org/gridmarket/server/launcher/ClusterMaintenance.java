@@ -265,7 +265,7 @@ public final class ClusterMaintenance {
         return status.getShardsList().stream()
                 .flatMap(shard -> shard.getProblemsList().stream())
                 .filter(problem ->
-                        !problem.equals(StatusReports.PAUSED_LEADER) && !problem.startsWith(StatusReports.LOST_TRADES))
+                        !problem.equals(StatusReports.PAUSED_LEADER) && !problem.endsWith(StatusReports.LOST_TRADES))
                 .toList();
     }
 

@@ -75,6 +75,11 @@ final class ShardAudit implements StoredShard.Visitor {
             ShardView finalView = shard.replay(this);
             List<SettlementRow> openRows = finalView.listOpenSettlement(0, Long.MAX_VALUE);
             money.compare(openRows);
+            finalView
+                    .handoff()
+                    .getSettlementGaps()
+                    .describeGap(0, Long.MAX_VALUE)
+                    .ifPresent(gap -> violations.add(Check.MONEY, gap));
             openRows.forEach(supply::acceptOpenSlot);
             histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
         } finally {

@@ -18,41 +18,45 @@ record DepartureLoss(
         boolean hasLostPostings,
         @Nullable List<ViewProto.SettlementRow> finalRows) {
 
-    /** The shard holds the copy that came with {@code arrival}, and that copy has had {@code eventCount} events. */
-    static DepartureLoss ofHeldMarket(RecoveryPlan plan, MarketCopy arrival, long eventCount) {
-        List<ImportReceipt> receipts = listReceipts(plan, arrival.getMarketId());
-        if (receipts.isEmpty() || receipts.get(0).getPreviousArrival().getMoveId() != arrival.getMoveId()) {
-            return compareWithNewestCopy(plan, arrival.getMarketId(), eventCount);
+    /** {@code held} has the present event count and ledger hash of the shard's copy. */
+    static DepartureLoss ofHeldMarket(RecoveryPlan plan, MarketCopy held) {
+        List<ImportReceipt> receipts = listReceipts(plan, held.getMarketId());
+        if (receipts.isEmpty() || receipts.get(0).getPreviousArrival().getMoveId() != held.getMoveId()) {
+            // Every change up to the market's last arrival may have been this shard's.
+            return compareCopies(held, plan.getNewestCopiesOrThrow(held.getMarketId()));
         }
 
         ImportReceipt first = receipts.get(0);
-        boolean isCopyBehind = first.getArrival().getArrivalEventCount() != eventCount;
-        boolean hasLaterEvents = hasEventsOnSource(receipts.subList(1, receipts.size()));
-        return new DepartureLoss(
-                isCopyBehind || hasLaterEvents,
-                (isCopyBehind && !first.hasLedgerRows()) || hasLaterEvents,
-                first.hasLedgerRows() ? ImportReceipts.parseRows(first) : null);
+        DepartureLoss loss = compareCopies(held, first.getArrival());
+        if (first.hasLedgerRows()) {
+            loss = new DepartureLoss(loss.hasLostEvents, false, ImportReceipts.parseRows(first));
+        }
+        return loss.addLostArrivals(receipts.subList(1, receipts.size()));
     }
 
     /** The shard has lost the market's arrival too. */
     static DepartureLoss ofAbsentMarket(RecoveryPlan plan, String marketId) {
         List<ImportReceipt> receipts = listReceipts(plan, marketId);
-        boolean hasEvents = hasEventsOnSource(receipts);
         return receipts.isEmpty()
-                ? compareWithNewestCopy(plan, marketId, 0)
-                : new DepartureLoss(hasEvents, hasEvents, null);
+                ? compareCopies(MarketCopy.getDefaultInstance(), plan.getNewestCopiesOrThrow(marketId))
+                : new DepartureLoss(false, false, null).addLostArrivals(receipts);
     }
 
-    /** Without a receipt, each event up to the market's last arrival may have been this shard's. */
-    private static DepartureLoss compareWithNewestCopy(RecoveryPlan plan, String marketId, long eventCount) {
-        boolean differs = plan.getNewestCopiesOrThrow(marketId).getArrivalEventCount() != eventCount;
-        return new DepartureLoss(differs, differs, null);
+    /** Adds what the market did between each of these departures and the arrival before it. */
+    private DepartureLoss addLostArrivals(List<ImportReceipt> receipts) {
+        List<DepartureLoss> losses = receipts.stream()
+                .map(receipt -> compareCopies(receipt.getPreviousArrival(), receipt.getArrival()))
+                .toList();
+        return new DepartureLoss(
+                hasLostEvents || losses.stream().anyMatch(DepartureLoss::hasLostEvents),
+                hasLostPostings || losses.stream().anyMatch(DepartureLoss::hasLostPostings),
+                finalRows);
     }
 
-    private static boolean hasEventsOnSource(List<ImportReceipt> receipts) {
-        return receipts.stream()
-                .anyMatch(receipt -> receipt.getArrival().getArrivalEventCount()
-                        != receipt.getPreviousArrival().getArrivalEventCount());
+    private static DepartureLoss compareCopies(MarketCopy earlier, MarketCopy later) {
+        boolean hasEvents = earlier.getArrivalEventCount() != later.getArrivalEventCount();
+        return new DepartureLoss(
+                hasEvents, hasEvents || earlier.getArrivalLedgerHash() != later.getArrivalLedgerHash(), null);
     }
 
     private static List<ImportReceipt> listReceipts(RecoveryPlan plan, String marketId) {

@@ -240,8 +240,7 @@ public final class ShardHandoff {
         }
 
         DepartureLoss loss = isHeld
-                ? DepartureLoss.ofHeldMarket(
-                        plan, copies.describeArrival(marketId).build(), countEvents(marketId))
+                ? DepartureLoss.ofHeldMarket(plan, addPresentState(copies.describeArrival(marketId)))
                 : DepartureLoss.ofAbsentMarket(plan, marketId);
         if (loss.hasLostEvents()) {
             incompleteMarketIds.add(marketId);
@@ -279,8 +278,13 @@ public final class ShardHandoff {
         }
     }
 
-    private long countEvents(String marketId) {
-        return markets.getQueries().summarizeEventCounts(marketId).getSum();
+    private MarketCopy addPresentState(MarketCopy.Builder copy) {
+        ShardQueries queries = markets.getQueries();
+        return copy.setArrivalEventCount(
+                        queries.summarizeEventCounts(copy.getMarketId()).getSum())
+                .setArrivalLedgerHash(queries.hashLedgerTotals(copy.getMarketId()))
+                .setArrivalMillis(queries.getMarketMillis())
+                .build();
     }
 
     public void applyStep(HandoffStep step) {
@@ -504,13 +508,10 @@ public final class ShardHandoff {
         marketImport.commit();
         MarketMove move = contents.getRecord().getMove();
         move.getMarketIdsList()
-                .forEach(marketId -> copies.recordArrival(MarketCopy.newBuilder()
+                .forEach(marketId -> copies.recordArrival(addPresentState(MarketCopy.newBuilder()
                         .setMarketId(marketId)
                         .setMoveId(move.getId())
-                        .setSourceShardId(move.getSourceShardId())
-                        .setArrivalEventCount(countEvents(marketId))
-                        .setArrivalMillis(markets.getQueries().getMarketMillis())
-                        .build()));
+                        .setSourceShardId(move.getSourceShardId()))));
         changes.importRecords(contents.getChangesList());
         changes.importChangeTimes(contents.getChangeTimesList());
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
