@@ -7,4 +7,9 @@
 - **Test.** `GridClientTest.refusesToResumeWithoutThePositionOfASilentShard` and `EventSelectionTest`. The first fails when partial cursors are issued.
 - **Cost.** An HTTP stream from `now` cannot open while a shard has no leader. One from a cursor still can.
 - **Second test.** An independent test of the fix found that the gateway stream then sent events without any cursor, so a client resumed from `now` and
-  lost events of healthy shards too. It now sends `incomplete`, which is refused. `GatewayStreamTest.refusesToResumeAFeedThatBeganWhileACellWasDown` failed without that.
+  lost events of healthy shards too. The second fix sent `incomplete`, which is refused, and so broke the promise that the last cursor resumes.
+- **Third fix.** `PositionSearch` replaces `now` with a position for every shard before HTTP or the gateway stream sends anything. If a leader is silent for
+  0.25 s, its followers' highest applied position stands in. That is committed and depends on no clock, so it skips no later event.
+  `GatewayStreamTest.feedThatBeganDuringTheOutageOfACellResumes` replaces the test that expected the refusal.
+- **Its cost.** A follower's position can precede some past events, the more the longer it has been cut off. While no replica of some shard is reachable,
+  a new gateway stream from `now` gets decisions and quotes, but its events wait. The Java client's subscriptions are unchanged.

@@ -25,10 +25,12 @@ public record EventSelection(
     public static final EventSelection FROM_START = new EventSelection(Map.of(), true, List.of());
     public static final EventSelection FROM_NOW = new EventSelection(Map.of(), false, List.of());
 
+    public static final String NOW_CURSOR = "now";
+
     private static final String START_CURSOR = "start";
-    private static final String NOW_CURSOR = "now";
+
     /** Stands for a subscription from the present that had no position for some shard. It cannot be resumed. */
-    public static final String INCOMPLETE_CURSOR = "incomplete";
+    static final String INCOMPLETE_CURSOR = "incomplete";
 
     /** Passes a subscription that still lacks positions to a gateway. It is never returned to a caller. */
     private static final String OPENING_CURSOR = "opening";

@@ -129,6 +129,11 @@ public final class GridClient implements AutoCloseable {
         return subscription;
     }
 
+    /** Starts to replace {@link EventSelection#FROM_NOW} with a position for every shard. */
+    public PositionSearch findPresentPositions() {
+        return new PositionSearch(routing, token);
+    }
+
     public QuoteSubscription subscribeQuotes(Collection<String> marketIds, Consumer<Quote> listener) {
         QuoteSubscription subscription = new QuoteSubscription(marketIds, listener);
         if (!marketIds.isEmpty()) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.protocol.EnumCodec;
 import org.gridmarket.protocol.NetworkCodec;
@@ -96,5 +97,12 @@ public record RoutingTable(
             pathIds.add(market.id());
         }
         return pathIds;
+    }
+
+    List<Node> listReplicas(int shardId) {
+        return Stream.ofNullable(shards.get(shardId))
+                .flatMap(shard -> shard.replicaNodeIds().stream())
+                .flatMap(nodeId -> Stream.ofNullable(nodes.get(nodeId)))
+                .toList();
     }
 }

@@ -42,7 +42,7 @@ final class Sequencer {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_ENTRIES_IN_FLIGHT = 8;
-    private static final int MAX_ENTRIES_IN_FLIGHT_WITH_TICKS = 16;
+    static final int MAX_ENTRIES_IN_FLIGHT_WITH_TICKS = 16;
     private static final long QUEUE_BYTES = 16L << 20;
     private static final long ENTRY_MESSAGE_BYTES = 2L << 20;
     private static final long ENTRY_OPERATION_BYTES = 512L << 10;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -102,6 +103,21 @@ public final class ShardReplica {
 
         ShardState currentState = state;
         return currentState == null ? 0 : currentState.getMinRoutingVersion();
+    }
+
+    /** Returns the end of the applied history, or nothing while the replica catches up or defers entries. */
+    public OptionalLong findHistoryPosition() {
+        ReplicaStatus status = getLog().getStatus();
+        ShardState currentState = state;
+        boolean hasCaughtUp = leader != null
+                || (status.state() == ReplicaStatus.State.FOLLOWER
+                        && !status.hasDeferredEntries()
+                        && status.lastLogIndex() - status.appliedIndex() <= Sequencer.MAX_ENTRIES_IN_FLIGHT_WITH_TICKS);
+        return currentState != null && hasCaughtUp
+                ? OptionalLong.of(currentState
+                        .getEpochs()
+                        .toPosition(currentState.getHistory().getEndPosition()))
+                : OptionalLong.empty();
     }
 
     /** Returns the copies of markets as of the last applied entry, whether or not this replica leads. */

@@ -1,17 +1,16 @@
 package org.gridmarket.gateway.api;
 
-import com.google.common.collect.Sets;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.PositionSearch;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
@@ -58,7 +57,7 @@ final class FleetEventRoutes {
             String message = "token '" + caller.name() + "' or its role has too many fleet streams on this node";
             throw new HttpException(HttpStatus.TOO_MANY_REQUESTS_429, "too_many_streams", message);
         }
-        return resolveSelection(client, selection, shardIds)
+        return (selection.fromStart() ? checkSelection(client, selection, shardIds) : resolvePresent(client))
                 .thenApply(resolved -> Response.eventStream(
                         new FleetEventStream(client, resolved, () -> streamCounts.add(caller, -1))))
                 .whenComplete((response, failure) -> {
@@ -68,36 +67,37 @@ final class FleetEventRoutes {
                 });
     }
 
+    private static CompletableFuture<EventSelection> resolvePresent(GridClient client) {
+        PositionSearch search = client.findPresentPositions();
+        return search.getSelection()
+                .orTimeout(POSITION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionallyComposeAsync(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? HttpException.unavailable(
+                                        "a stream from 'now' needs every shard's position, and shards "
+                                                + search.listSilentShardIds() + " did not answer")
+                                : failure));
+    }
+
     /**
-     * Has every shard check its position, and replaces "now" with positions, before the response starts. The stream's own
-     * subscription cannot do that, because one shard's backlog may pause it before another shard has answered.
+     * Has every shard check its position before the response starts. The stream's own subscription cannot do that, because
+     * one shard's backlog may pause it before another shard has answered.
      */
-    private static CompletableFuture<EventSelection> resolveSelection(
+    private static CompletableFuture<EventSelection> checkSelection(
             GridClient client, EventSelection selection, Set<Integer> shardIds) {
-        Map<Integer, Long> firstPositions = new ConcurrentHashMap<>();
+        Set<Integer> answeredShardIds = ConcurrentHashMap.newKeySet();
         CompletableFuture<Void> answered = new CompletableFuture<>();
         EventSubscription probe = client.subscribeEventBatches(selection, (shardId, events, watermark) -> {
-            firstPositions.putIfAbsent(
-                    shardId, events.isEmpty() ? watermark : events.get(0).getPosition());
-            if (firstPositions.keySet().containsAll(shardIds)) {
+            answeredShardIds.add(shardId);
+            if (answeredShardIds.containsAll(shardIds)) {
                 answered.complete(null);
             }
         });
-        return CompletableFuture.anyOf(selection.fromStart() ? answered : probe.awaitStart(), probe.getCompletion())
-                .completeOnTimeout(
-                        null,
-                        selection.fromStart() ? OPENING_TIMEOUT_MILLIS : POSITION_TIMEOUT_MILLIS,
-                        TimeUnit.MILLISECONDS)
+        return CompletableFuture.anyOf(answered, probe.getCompletion())
+                .completeOnTimeout(null, OPENING_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .thenApplyAsync(checked -> {
                     probe.close();
-                    Map<Integer, Long> positions = new HashMap<>(selection.fromStart() ? Map.of() : firstPositions);
-                    positions.putAll(selection.positionsByShardId());
-                    String cursor = probe.formatCursor(positions);
-                    if (cursor == null) {
-                        throw HttpException.unavailable("a stream from 'now' needs every shard's position, and shards "
-                                + Sets.difference(shardIds, positions.keySet()) + " did not answer");
-                    }
-                    return EventSelection.fromCursor(cursor);
+                    return selection;
                 });
     }
 }

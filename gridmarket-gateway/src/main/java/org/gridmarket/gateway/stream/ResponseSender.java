@@ -7,13 +7,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventSelection;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.PositionSearch;
 import org.gridmarket.client.QuoteSubscription;
 import org.gridmarket.client.Subscription;
 import org.gridmarket.core.InvalidInputException;
@@ -50,6 +54,7 @@ final class ResponseSender {
     private final Executor executor;
     private final ResponseBuffer buffer = new ResponseBuffer();
     private final Set<Batch> batches = new HashSet<>();
+    private @Nullable PositionSearch positionSearch;
     private @Nullable EventFeed feed;
     private @Nullable QuoteSubscription quotes;
     private long quoteByteCount;
@@ -99,10 +104,30 @@ final class ResponseSender {
     }
 
     synchronized void subscribeEvents(String cursor) {
-        if (feed != null) {
+        if (feed != null || positionSearch != null) {
             throw new InvalidInputException("the stream already has an event_cursor");
         }
-        feed = new EventFeed(client, EventSelection.fromCursor(cursor), this, this::addEvents, this::watchSubscription);
+        if (cursor.equals(EventSelection.NOW_CURSOR)) {
+            positionSearch = client.findPresentPositions();
+            watchCompletion(positionSearch.getSelection().thenAcceptAsync(this::startFromPresent, executor));
+        } else {
+            openFeed(EventSelection.fromCursor(cursor));
+        }
+    }
+
+    /** Sends the first cursor without waiting for a leader. */
+    private synchronized void startFromPresent(EventSelection selection) {
+        positionSearch = null;
+        if (!ended) {
+            openFeed(selection);
+            selection.positionsByShardId().forEach((shardId, position) -> addEvents(shardId, List.of(), position));
+            lastResponseNanos -= HEARTBEAT_NANOS;
+            scheduleFlush();
+        }
+    }
+
+    private void openFeed(EventSelection selection) {
+        feed = new EventFeed(client, selection, this, this::addEvents, this::watchSubscription);
     }
 
     synchronized void subscribeQuotes(List<String> marketIds) {
@@ -194,6 +219,9 @@ final class ResponseSender {
     synchronized void release() {
         ended = true;
         countBytes();
+        if (positionSearch != null) {
+            positionSearch.getSelection().cancel(false);
+        }
         if (feed != null) {
             feed.pause();
         }
@@ -206,18 +234,26 @@ final class ResponseSender {
         GatewayResponse response = buffer.finish(builder -> {
             builder.setBatchIntervalMillis(intervalMillis)
                     .setIdealSendNanos(idealSendNanos)
-                    .addAllUnreachableShardIds(client.listUnreachableShardIds())
+                    .addAllUnreachableShardIds(listUnreachableShardIds())
                     .setShardSilenceMillis(
                             Ints.saturatedCast(client.getShardSilence().toMillis()));
             if (feed != null && builder.getEventsCount() > 0) {
-                builder.setEventCursor(
-                        Objects.requireNonNullElse(feed.formatCursor(), EventSelection.INCOMPLETE_CURSOR));
+                // Only the Java client, which keeps the positions itself, can open a feed that lacks some.
+                builder.setEventCursor(Objects.requireNonNullElse(feed.formatCursor(), ""));
             }
         });
         idealSendNanos = 0;
         call.onNext(response);
         transportByteCount = call.isReady() ? 0 : response.getSerializedSize();
         lastResponseNanos = System.nanoTime();
+    }
+
+    private Set<Integer> listUnreachableShardIds() {
+        Set<Integer> shardIds = new TreeSet<>(client.listUnreachableShardIds());
+        if (positionSearch != null) {
+            shardIds.addAll(positionSearch.listSilentShardIds());
+        }
+        return shardIds;
     }
 
     private synchronized void addQuote(Quote quote) {
@@ -242,21 +278,23 @@ final class ResponseSender {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback only ends the stream.
     private <T extends Subscription> T watchSubscription(T subscription) {
-        subscription
-                .getCompletion()
-                .whenCompleteAsync(
-                        (closed, failure) -> {
-                            if (failure != null) {
-                                fail(
-                                        failure instanceof ClientException exception
-                                                ? exception.toStatus()
-                                                : Status.INTERNAL.withDescription(failure.toString()));
-                            }
-                        },
-                        executor);
+        watchCompletion(subscription.getCompletion());
         return subscription;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only ends the stream.
+    private void watchCompletion(CompletableFuture<Void> completion) {
+        completion.whenCompleteAsync(
+                (closed, failure) -> {
+                    if (failure != null) {
+                        fail(
+                                Futures.unwrap(failure) instanceof ClientException exception
+                                        ? exception.toStatus()
+                                        : Status.INTERNAL.withDescription(failure.toString()));
+                    }
+                },
+                executor);
     }
 
     private synchronized void addEvents(int shardId, List<DecodedEvent> events, long watermark) {

@@ -65,10 +65,11 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         Statuses.respond(observer, () -> {
             ShardReplica replica = host.requireReplica(request.getShardId());
             ShardLeader leader = replica.findLeader();
-            return CompletableFuture.completedFuture(GetLeaderResponse.newBuilder()
+            GetLeaderResponse.Builder response = GetLeaderResponse.newBuilder()
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""))
-                    .setTerm(leader == null ? 0 : leader.getTerm())
-                    .build());
+                    .setTerm(leader == null ? 0 : leader.getTerm());
+            replica.findHistoryPosition().ifPresent(response::setHistoryPosition);
+            return CompletableFuture.completedFuture(response.build());
         });
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventSelection;
@@ -114,25 +115,45 @@ class GatewayStreamTest {
         }
     }
 
-    @Test
-    void refusesToResumeAFeedThatBeganWhileACellWasDown(@TempDir Path otherDirectory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void feedThatBeganDuringTheOutageOfACellResumes(int stoppedCount, @TempDir Path otherDirectory) throws Exception {
+        List<String> stoppedIds = List.of("node-5", "node-6", "node-4").subList(0, stoppedCount);
         try (LocalCluster twoCells =
-                InProcessCluster.start(otherDirectory, 6, TestClusters.SCENARIO, TestClusters.CLOCK)) {
-            twoCells.stopNode("node-5");
-            twoCells.stopNode("node-6");
-            twoCells.stopNode("node-4");
+                        InProcessCluster.start(otherDirectory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(twoCells.getClusterFile())) {
+            List<Device> devices = client.getQueries().countDevices().join().keySet().stream()
+                    .map(feederId ->
+                            client.getQueries().listDevices(feederId).join().get(0))
+                    .toList();
+            for (String nodeId : stoppedIds) {
+                twoCells.stopNode(nodeId);
+            }
             String address = twoCells.getClusterFile().nodes().get(0).grpcAddress();
             String token = twoCells.getClusterFile().operatorToken();
             String cursor;
             try (RawStream stream = new RawStream(address, token)) {
                 stream.send(GatewayRequest.newBuilder().setEventCursor("now"));
-                await().until(() -> !stream.cursor.isEmpty());
-                cursor = stream.cursor;
+                if (stoppedCount == 3) {
+                    await().until(() -> stream.outageResponseCount.get() > 3);
+                    assertThat(stream.firstCursor).isNotDone();
+                } else {
+                    await().until(stream.firstCursor::isDone);
+                }
+                for (String nodeId : stoppedIds) {
+                    twoCells.startNode(nodeId);
+                }
+                cursor = stream.firstCursor.get();
             }
+            devices.forEach(device -> TestClusters.assertDecided(
+                    client.submit(createCancel(device.id(), 1)).join()));
 
             try (RawStream stream = new RawStream(address, token)) {
                 stream.send(GatewayRequest.newBuilder().setEventCursor(cursor));
-                assertThat(stream.status.join().getCode()).isEqualTo(Status.Code.OUT_OF_RANGE);
+                await().untilAsserted(() -> assertThat(List.copyOf(stream.events))
+                        .containsExactlyInAnyOrderElementsOf(devices.stream()
+                                .map(device -> device.id() + " 1")
+                                .toList()));
             }
         }
     }
@@ -244,6 +265,8 @@ class GatewayStreamTest {
         final Set<String> quotedMarketIds = ConcurrentHashMap.newKeySet();
         final CompletableFuture<Status> status = new CompletableFuture<>();
         final StreamObserver<GatewayRequest> requests;
+        final CompletableFuture<String> firstCursor = new CompletableFuture<>();
+        final AtomicInteger outageResponseCount = new AtomicInteger();
         volatile String cursor = "";
         private final ManagedChannel channel;
 
@@ -278,6 +301,10 @@ class GatewayStreamTest {
             response.getQuotesList().forEach(quote -> quotedMarketIds.add(quote.getMarketId()));
             if (!response.getEventCursor().isEmpty()) {
                 cursor = response.getEventCursor();
+                firstCursor.complete(cursor);
+            }
+            if (response.getUnreachableShardIdsCount() > 0) {
+                outageResponseCount.incrementAndGet();
             }
             for (ShardEvents batch : response.getEventsList()) {
                 DecodedEvent.decodeBatch(batch.getBatch())
