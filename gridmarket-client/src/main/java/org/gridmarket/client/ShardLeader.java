@@ -24,6 +24,14 @@ final class ShardLeader implements Target {
     private static final long FAST_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long FAST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    // Once an outage outlasts a failover, the nodes need their CPU for elections and replay more than for probes.
+    private static final long BACKOFF_START_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int OUTAGE_TO_INTERVAL_RATIO = 8;
+
+    /** A search that follows the last one by more than this time belongs to another outage. */
+    private static final long MAX_SEARCH_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** While a leader is sought, the replicas themselves may have changed. */
     private static final Duration MAX_TABLE_AGE = Duration.ofSeconds(1);
 
@@ -39,6 +47,8 @@ final class ShardLeader implements Target {
     private volatile long failureNanos = System.nanoTime() - FAST_SEARCH_NANOS;
     private long claimNanos = System.nanoTime() - PROBE_TIMEOUT_NANOS;
     private long confirmationNanos = claimNanos;
+    private long lastSearchNanos = claimNanos;
+    private volatile long outageStartNanos;
     private long leaderTerm;
 
     ShardLeader(Routing routing, int shardId) {
@@ -65,6 +75,7 @@ final class ShardLeader implements Target {
 
     @Override
     public void search(String token, Consumer<Status> onRejection) {
+        recordSearch(System.nanoTime());
         routing.refreshIfOlderThan(MAX_TABLE_AGE, token);
         RoutingTable table = routing.getTable();
         RoutingTable.Shard shard = table.shards().get(shardId);
@@ -116,9 +127,24 @@ final class ShardLeader implements Target {
                 });
     }
 
+    private synchronized void recordSearch(long nowNanos) {
+        if (nowNanos - lastSearchNanos > MAX_SEARCH_GAP_NANOS) {
+            outageStartNanos = nowNanos;
+        }
+        lastSearchNanos = nowNanos;
+    }
+
+    /** Returns the wait between two probes of one replica, after a search of {@code outageNanos} has found no leader. */
+    static long computeProbeIntervalNanos(long outageNanos) {
+        long backoffNanos = (outageNanos - BACKOFF_START_NANOS) / OUTAGE_TO_INTERVAL_RATIO;
+        return Math.max(PROBE_INTERVAL_NANOS, Math.min(MAX_PROBE_INTERVAL_NANOS, backoffNanos));
+    }
+
     private void expireProbe(Probe probe) {
-        long intervalNanos =
-                System.nanoTime() - failureNanos < FAST_SEARCH_NANOS ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+        long nowNanos = System.nanoTime();
+        long intervalNanos = nowNanos - failureNanos < FAST_SEARCH_NANOS
+                ? FAST_PROBE_INTERVAL_NANOS
+                : computeProbeIntervalNanos(nowNanos - outageStartNanos);
         routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
     }
 
@@ -135,9 +161,14 @@ final class ShardLeader implements Target {
     }
 
     private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {
+        if (response.getTerm() == 0) {
+            // An elected replica names itself before it has applied its log, and would refuse every call until then.
+            return;
+        }
         boolean acceptsOlderTerm = leaderAddress == null && System.nanoTime() - failureNanos > OLDER_TERM_DELAY_NANOS;
         if (response.getLeaderNodeId().equals(node.id()) && (response.getTerm() >= leaderTerm || acceptsOlderTerm)) {
             claimNanos = System.nanoTime();
+            outageStartNanos = claimNanos;
             leaderAddress = node.grpcAddress();
             leaderTerm = response.getTerm();
         }

@@ -34,6 +34,45 @@ class ShardLeaderTest {
         }
     }
 
+    @Test
+    void doesNotAdoptAnElectedReplicaUntilItServes() throws IOException {
+        try (ScriptedCluster cluster = new ScriptedCluster()) {
+            Routing routing = new Routing(new Connections(cluster.createOptions()));
+            try {
+                cluster.setLeader(0, 0);
+                routing.refresh(ScriptedCluster.TOKEN).join();
+                ShardLeader leader = routing.getLeader(ScriptedCluster.SHARD_ID);
+                routing.getTable().nodes().values().forEach(node -> leader.reportFailure(node.grpcAddress()));
+                for (int attempt = 0; attempt < 200; attempt++) {
+                    leader.search(ScriptedCluster.TOKEN, status -> {});
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+                }
+
+                assertThat(leader.findAddress()).isNull();
+
+                cluster.setLeader(0, 5);
+
+                assertThat(searchLeader(leader)).isNotNull();
+            } finally {
+                routing.getConnections().close();
+            }
+        }
+    }
+
+    @Test
+    void probesOftenDuringAFailoverAndRarelyDuringALongOutage() {
+        assertThat(countProbes(3)).isGreaterThanOrEqualTo(40);
+        assertThat(countProbes(90) - countProbes(30)).isBetween(29, 31);
+    }
+
+    private static int countProbes(int outageSeconds) {
+        int probeCount = 0;
+        for (long nanos = 0; nanos < TimeUnit.SECONDS.toNanos(outageSeconds); probeCount++) {
+            nanos += ShardLeader.computeProbeIntervalNanos(nanos);
+        }
+        return probeCount;
+    }
+
     private static String searchLeader(ShardLeader leader) {
         while (leader.findAddress() == null) {
             leader.search(ScriptedCluster.TOKEN, status -> {});
