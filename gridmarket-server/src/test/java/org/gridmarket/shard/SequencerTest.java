@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
@@ -146,6 +147,30 @@ class SequencerTest {
     }
 
     @Test
+    @ExpectedFailure(
+            "slow ticks and the commands' minimum share leave a follower too little of the core to bound its lag")
+    void leavesHalfOfTheCoreToALaggingFollowerWhileTicksAreSlow() {
+        log.excessLagEntries = 5000;
+        log.tickCostMillis = 110;
+        runLoad(10_000, 500);
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(log.appliedCommandCount * COMMAND_NANOS + log.appliedTickNanos))
+                .isLessThan(5000);
+    }
+
+    @Test
+    @ExpectedFailure("a command waits for the whole of a running tick")
+    void latencyIsNormalAfterAHerdWhileTicksAreSlow() {
+        log.tickCostMillis = 110;
+        runLoad(10_000, 40);
+        runLoad(10_000, 4);
+        maxLatencyMillis.clear();
+        runLoad(5000, 4);
+
+        assertThat(maxLatencyMillis.get("herd")).isLessThanOrEqualTo(100);
+    }
+
+    @Test
     void answersCommandsBeforeALongTick() {
         log.cpuUtilization = 0.9;
         log.tickCostMillis = 25;
@@ -274,6 +299,7 @@ class SequencerTest {
         private long maxBacklogMillis;
         private long excessLagEntries;
         private long appliedCommandCount;
+        private long appliedTickNanos;
         private long tickCostMillis;
         private long commitMillis = COMMIT_MILLIS;
         private final RoundClock roundClock = new RoundClock();
@@ -325,6 +351,7 @@ class SequencerTest {
                 Proposal proposal = proposalsByAppliedNanos.pollFirstEntry().getValue();
                 tickMillis = proposal.entry.getTick() ? proposal.entry.getMonotonicMillis() : tickMillis;
                 appliedCommandCount += proposal.commandCount;
+                appliedTickNanos += getTickNanos(proposal);
                 List<BatchOutcome> outcomes = Collections.nCopies(proposal.entry.getCommandBatchesCount(), null);
                 proposal.complete(new EntryOutcome(
                         null,
