@@ -3,8 +3,8 @@
 - **Found by:** Stress runs of the engine.
 - **Cause:** A derating curtailed all feeders in one tick, and a slot's end expired all its orders in one input. Without headroom, `Crosser` read the
   whole book once for each slot, in every tick with a command.
-- **Fix:** Each has a `WorkBudget` for the shard. Curtailment and expiry proceed by orders, and a crossing sweep resumes at its next slot.
-- **Test:** `MassEventTest`, whose derating, expiry and crossing cases fail without the fix. A build that curtailed one order per step and delayed
+- **Fix:** Each has a `WorkBudget` for the shard. Curtailment and expiry proceed by orders, and a crossing sweep resumes at its next slot, or in the same slot after 8,192 trades.
+- **Test:** `MassEventTest`, whose derating, expiry and crossing cases fail without the fix; one slot had 60,000 events in a tick. A build that curtailed one order per step and delayed
   three expiries in four passed 1,000 seeds of the fault simulation, with and without minimum powers.
 - **Cost:** A shard curtails about 500,000 fills a second, so the derating below stays pending for about 5 s. Crossing reads 300,000 orders a second, so
   with no headroom on a whole large shard, opposite orders wait for tens of seconds. A shard expires 40,000 unfilled orders a second, and one more for
@@ -25,11 +25,6 @@ The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped
 
 ## Open
 
-- The crossing of one slot, and the curtailment of one feeder's fills against its opposite fills, cannot be interrupted. Closing a slot still reads every order.
-  `MassEventTest.oneSlotOfOneLargeFeederCrossesInSteps` is an expected failure for the crossing: one tick has 60,000 events.
-- A whole cell's restart took 162 s with all three nodes on one contended core (`tools/measure_recovery.py cell work --devices 100000 --rate 6000
-  --warm-up-seconds 5 --duration-seconds 170`). A shard decides nothing until a replica has replayed its log. `SnapshotTriggerTest` has an expected
-  failure for one gap, that no time bounds a leader's log; its share of the 162 s was not measured.
-- The collapse under a herd was recorded with 4 million devices on 12 machines. On three contended cores, a herd of 60,000 commands/s had a p99 of
-  0.4 s. With 80,000/s and nodes limited to C1 it had 12.6 s, and recovered in 12 s with no failure. Its quotes were up to 5.1 s old at a load
-  generator that was itself saturated, so their age at the nodes is unknown.
+- The curtailment of one feeder's fills against its opposite fills cannot be interrupted, nor can releases that offset each other only as a whole.
+  Closing a slot, and each step of a crossing, still read every order.
+- [A herd](bug-60-herd-recovery.md), [slow price rounds](bug-60-price-round-backlog.md) and [a cell's restart](bug-60-cell-restart.md) have their own entries.
