@@ -272,6 +272,11 @@ public final class Link {
         return incomingRelief.call().sequence() != outgoingRelief.call().sequence();
     }
 
+    /** Returns whether the peer had received the outgoing relief message when it sent its latest update. */
+    public boolean isReliefAcknowledged() {
+        return acknowledgedVersion >= reliefChangeVersion;
+    }
+
     public void setOutgoingRelief(ReliefMessage relief) {
         if (!outgoingRelief.equals(relief)) {
             outgoingRelief = relief;

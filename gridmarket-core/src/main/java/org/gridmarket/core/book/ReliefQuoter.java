@@ -49,6 +49,8 @@ final class ReliefQuoter {
 
     private List<Long> offeredRowIds = List.of();
     private List<ReliefQuote> quotes = List.of();
+    /** Whether the quotes lack whole rows until the requested scan. */
+    private boolean incomplete;
 
     ReliefQuoter(Book book, Matcher matcher) {
         this.book = book;
@@ -103,8 +105,17 @@ final class ReliefQuoter {
         if (congested != congestedRows.get(row) || unrationed != unrationedRows.get(row)) {
             congestedRows.set(row, congested);
             unrationedRows.set(row, unrationed);
-            invalidateQuotes();
+            markIncomplete();
         }
+    }
+
+    private void markIncomplete() {
+        invalidateQuotes();
+        incomplete = timer.isRequested();
+    }
+
+    boolean hasCompleteQuotes() {
+        return !incomplete;
     }
 
     /** Notes that the queue or the prices may have changed. */
@@ -131,12 +142,13 @@ final class ReliefQuoter {
             boolean hasNewRows = !new HashSet<>(offeredRowIds).containsAll(signalledRowIds);
             offeredRowIds = signalledRowIds;
             if (hasNewRows) {
-                invalidateQuotes();
+                markIncomplete();
             }
         }
         if (timer.canStart()) {
             // Successive rounds need successive scans, so only the budget limits their rate.
             timer.start(0);
+            incomplete = false;
             NavigableMap<Long, ReliefQuote> quotesByRowId = new TreeMap<>();
             collectAsks(quotesByRowId);
             collectBids(quotesByRowId);
@@ -147,7 +159,7 @@ final class ReliefQuoter {
 
     /** Withdraws the quotes until the next scan, because a round has used them. */
     void discardQuotes() {
-        invalidateQuotes();
+        markIncomplete();
         quotes = List.of();
     }
 
@@ -323,6 +335,7 @@ final class ReliefQuoter {
         if (codec.getVersion() > 2) {
             codec.transferBits(oversizedRows);
             codec.transferBits(unrationedRows);
+            incomplete = codec.transfer(incomplete);
         }
         if (codec.getVersion() == 2) {
             // Skips the suspended homes, and the home, row and power of each counted bid.

@@ -83,6 +83,11 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     @Override
+    public boolean hasCompleteQuotes() {
+        return quoter.hasCompleteQuotes();
+    }
+
+    @Override
     public long getExcessWatts(int row) {
         return quoter.getExcessWatts(row);
     }

@@ -46,6 +46,11 @@ final class ChildReliefQuotes {
         return mergedQuotes.isEmpty();
     }
 
+    /** Returns whether {@link #mergeQuotes} has left changes for the next tick. */
+    boolean isMergeDeferred() {
+        return outdated && mergeCountInTick >= MAX_MERGES_PER_TICK;
+    }
+
     boolean isOutdated() {
         return outdated;
     }

@@ -36,6 +36,7 @@ final class ReliefRouter implements ReliefExecutor {
     private final Clearing clearing;
     private final CurveSums sums;
     private final ChildReliefQuotes quotes;
+    private final ReliefQuoteBarrier barrier;
     private final BiConsumer<String, Update> network;
 
     private final Map<String, ReliefParticipant> participantsById = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class ReliefRouter implements ReliefExecutor {
         this.network = network;
         horizon = boundary.getHorizon();
         quotes = new ChildReliefQuotes(horizon.getClock());
+        barrier = new ReliefQuoteBarrier(horizon.getClock(), STEP_TIMEOUT_MILLIS);
     }
 
     ChildReliefQuotes getQuotes() {
@@ -124,6 +126,7 @@ final class ReliefRouter implements ReliefExecutor {
     @Override
     public List<ReliefQuote> refreshQuotes() {
         closeLatePurchases();
+        boolean wasOutdated = quotes.isOutdated();
         List<ReliefQuote> mergedQuotes = quotes.mergeQuotes();
         SortedSet<Long> rowIds =
                 new TreeSet<>(boundary.getLink().getIncomingRelief().offeredRowIds());
@@ -134,7 +137,18 @@ final class ReliefRouter implements ReliefExecutor {
             }
         }
         announceOffers(List.copyOf(rowIds));
+        if ((barrier.isWaiting() || wasOutdated) && !quotes.isMergeDeferred()) {
+            barrier.checkConfirmations(
+                    clearing.getChildren(),
+                    rowIds.stream().filter(this::isCongested).toList());
+        }
         return mergedQuotes;
+    }
+
+    /** An ancestor's announcement can outlast the congestion, because it is not renewed during a round. */
+    private boolean isCongested(long rowId) {
+        int row = horizon.findTradingRow(rowId);
+        return row >= 0 && (getExcessWatts(row) > 0 || boundary.isAncestorBinding(row));
     }
 
     /** Closes the round at the children that have answered its purchase only after it closed here. No round may be open. */
@@ -149,6 +163,7 @@ final class ReliefRouter implements ReliefExecutor {
 
     private void announceOffers(List<Long> rowIds) {
         if (!rowIds.equals(getAnnouncedRowIds())) {
+            barrier.startWait();
             for (Child child : clearing.getChildren()) {
                 Link link = child.getLink();
                 link.setOutgoingRelief(
@@ -176,7 +191,12 @@ final class ReliefRouter implements ReliefExecutor {
 
     @Override
     public boolean hasOutdatedQuotes() {
-        return quotes.isOutdated();
+        return quotes.isOutdated() || barrier.isWaiting();
+    }
+
+    @Override
+    public boolean hasCompleteQuotes() {
+        return !barrier.isWaiting();
     }
 
     @Override
@@ -401,6 +421,7 @@ final class ReliefRouter implements ReliefExecutor {
         recalling = codec.transfer(recalling);
         deadlineMillis = codec.transfer(deadlineMillis);
         if (codec.getVersion() > 2) {
+            barrier.transfer(codec);
             exhaustedRowIds = codec.transferList(exhaustedRowIds, 0L, rowId -> codec.transfer((long) rowId));
         }
     }

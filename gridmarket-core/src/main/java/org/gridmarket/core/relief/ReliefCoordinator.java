@@ -84,7 +84,10 @@ public final class ReliefCoordinator {
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
     public boolean startTick() {
         roundCountInTick = 0;
-        return isBusy() || executor.hasQuotes();
+        return isBusy()
+                || executor.hasQuotes()
+                || !listConfirmedRowIds()
+                        .equals(boundary.getLink().getOutgoingRelief().offeredRowIds());
     }
 
     public boolean hasOutdatedQuotes() {
@@ -153,6 +156,7 @@ public final class ReliefCoordinator {
             boolean repeated = retryMillis != 0 && inputHash == lastInputHash;
             boolean due = clock.getRealMillis() >= retryMillis;
             if (hasCrossedQuotes
+                    && executor.hasCompleteQuotes()
                     && (due || !repeated)
                     && roundCountInTick < MAX_ROUNDS_PER_TICK
                     && clock.getRealMillis() >= curvesDueMillis) {
@@ -227,7 +231,22 @@ public final class ReliefCoordinator {
             }
         }
         Link link = boundary.getLink();
-        link.setOutgoingRelief(new ReliefMessage(link.getOutgoingRelief().call(), publishedQuotes, List.of()));
+        link.setOutgoingRelief(
+                new ReliefMessage(link.getOutgoingRelief().call(), publishedQuotes, listConfirmedRowIds()));
+    }
+
+    /** Returns the announced rows for which the parent need not wait. An announcement can overtake the signal that a limit binds. */
+    private List<Long> listConfirmedRowIds() {
+        List<Long> rowIds = boundary.getLink().getIncomingRelief().offeredRowIds();
+        if (rowIds.isEmpty() || !executor.hasCompleteQuotes()) {
+            return List.of();
+        }
+        return rowIds.stream()
+                .filter(rowId -> {
+                    int row = horizon.findTradingRow(rowId);
+                    return row < 0 || boundary.isAncestorBinding(row);
+                })
+                .toList();
     }
 
     private long getSpareWatts(int row) {

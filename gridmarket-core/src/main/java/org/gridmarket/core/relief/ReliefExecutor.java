@@ -17,6 +17,9 @@ public interface ReliefExecutor {
 
     boolean hasOutdatedQuotes();
 
+    /** Returns whether the result of {@link #refreshQuotes} covers every reachable feeder of the subtree. */
+    boolean hasCompleteQuotes();
+
     /** Returns the sold and queued power of {@code row} above the market's own limit. The limit binds if it is positive. */
     long getExcessWatts(int row);
 
