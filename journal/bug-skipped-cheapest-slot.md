@@ -10,5 +10,6 @@
 - **Failed attempt.** With the allowed spread at a command counted for each slot, 4 of 3,000 seeds lost more than 25p. The slots now share it.
 - **Test.** `CheapestEnergyTest`, whose property compares an order with the sorted costs of every Wh in its window, and passed 5,000 seeds.
   Ten of its 49 cases fail without the fix.
-- **Cost.** Near an edge, an order has more and smaller fills, and waits for a round where it took a dearer slot at once.
+- **Cost.** Near an edge, an order has more and smaller fills, and waits for a round where it took a dearer slot at once. One run of
+  `evening-peak --scale 0.002 --seed 9`, with other fixes too, had 2.3% more fill rows, and a spread of 0.19% instead of 0.27%.
 - **Limit.** Energy below the minimum power ranks at the mean cost of that power. A slot whose slice is used up ranks at its quote until the next round.
