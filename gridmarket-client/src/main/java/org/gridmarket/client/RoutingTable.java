@@ -31,7 +31,8 @@ public record RoutingTable(
     public record Shard(
             int id, List<String> replicaNodeIds, @Nullable String leaderHint) {}
 
-    public record Market(String id, @Nullable String parentId, NodeKind kind, int shardId) {}
+    /** A market. No move changes {@code initialShardId}. */
+    public record Market(String id, @Nullable String parentId, NodeKind kind, int shardId, int initialShardId) {}
 
     static RoutingTable decode(GetRoutingTableResponse response) {
         Map<String, Node> nodes = new LinkedHashMap<>();
@@ -49,7 +50,10 @@ public record RoutingTable(
         for (MarketRoute market : response.getMarketsList()) {
             String parentId = NetworkCodec.decodeOptionalId(market.getParentId());
             NodeKind kind = EnumCodec.NODE_KIND.decode(market.getKindValue());
-            markets.put(market.getMarketId(), new Market(market.getMarketId(), parentId, kind, market.getShardId()));
+            int initialShardId = market.getInitialShardId() == 0 ? market.getShardId() : market.getInitialShardId();
+            markets.put(
+                    market.getMarketId(),
+                    new Market(market.getMarketId(), parentId, kind, market.getShardId(), initialShardId));
         }
         return new RoutingTable(
                 response.getVersion(),

@@ -128,10 +128,18 @@ public final class MembershipChanges {
                             && copies.size() == 1
                             && copies.get(0).getShardId() != assigned.getShardId()) {
                         change.addMarkets(
-                                assigned.toBuilder().setShardId(copies.get(0).getShardId()));
+                                setShard(assigned.toBuilder(), copies.get(0).getShardId()));
                     }
                 });
         return change.getMarketsCount() == 0 ? ControlChanges.NONE : change.build();
+    }
+
+    /** Assigns {@code market} to another shard, and keeps its initial one. */
+    public static MarketAssignment.Builder setShard(MarketAssignment.Builder market, int shardId) {
+        if (market.getInitialShardId() == 0) {
+            market.setInitialShardId(market.getShardId());
+        }
+        return market.setShardId(shardId);
     }
 
     public static ControlChange resume(ControlView view, PauseReference pause) {

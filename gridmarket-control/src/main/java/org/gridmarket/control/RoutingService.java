@@ -138,7 +138,8 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
                     .setParentId(assignment.getMarket().getParentId())
                     .setKind(NodeKind.valueOf(
                             "NODE_KIND_" + assignment.getMarket().getKind()))
-                    .setShardId(assignment.getShardId());
+                    .setShardId(assignment.getShardId())
+                    .setInitialShardId(assignment.getInitialShardId());
         }
     }
 }

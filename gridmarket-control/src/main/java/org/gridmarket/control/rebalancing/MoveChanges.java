@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.control.MembershipChanges;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ControlChange;
@@ -83,7 +84,9 @@ final class MoveChanges {
 
     private static ControlChange assignToDestination(ControlView view, MarketMove move) {
         return createChange(
-                view, streamRunningMarkets(view, move), market -> market.setShardId(move.getDestinationShardId()));
+                view,
+                streamRunningMarkets(view, move),
+                market -> MembershipChanges.setShard(market, move.getDestinationShardId()));
     }
 
     private static ControlChange finishMove(ControlView view, MarketMove move, String error) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class MarketCacheTest {
     @Test
     void marketInNoListIsUnavailable() {
-        RoutingTable.Market moving = new RoutingTable.Market("moving", null, NodeKind.FEEDER, 1);
+        RoutingTable.Market moving = new RoutingTable.Market("moving", null, NodeKind.FEEDER, 1, 1);
         RoutingTable table = new RoutingTable(
                 1,
                 Map.of(),

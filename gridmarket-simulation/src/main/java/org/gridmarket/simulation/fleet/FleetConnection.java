@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -84,7 +85,8 @@ final class FleetConnection implements AutoCloseable {
     }
 
     boolean ownsMarket(String marketId) {
-        return partition.containsMarket(marketId);
+        return partition.containsShard(
+                Objects.requireNonNull(routing.markets().get(marketId)).initialShardId());
     }
 
     List<String> getFeederIds() {
@@ -112,7 +114,8 @@ final class FleetConnection implements AutoCloseable {
     }
 
     /**
-     * Subscribes to events, and returns once the past ones have been delivered.
+     * Subscribes to events, and returns once the past ones have been delivered. The two listeners receive the same
+     * events unless a feeder has moved between the shards of two partitions.
      *
      * @param feederListener receives the events of the feeders whose commands this partition sends
      * @param shardListener receives the events that the partition's shards emit, which their settlement covers

@@ -2,13 +2,12 @@ package org.gridmarket.simulation.fleet;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 
 /**
- * One of {@code count} fleet processes, numbered from 1. A partition records whole shards, so that its
- * settlement covers exactly its own events.
+ * One of {@code count} fleet processes, numbered from 1. A partition takes whole shards, so it connects to few leaders,
+ * and its settlement covers exactly its own events.
  */
 public record Partition(int number, int count) {
     public static final Partition WHOLE = new Partition(1, 1);
@@ -25,11 +24,6 @@ public record Partition(int number, int count) {
             throw new InvalidInputException("partition '" + text + "' is not of the form I/N, such as 2/4");
         }
         return new Partition(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
-    }
-
-    /** Returns whether this partition sends the input of {@code marketId}. No move changes the result. */
-    boolean containsMarket(String marketId) {
-        return Math.floorMod(Hashing.hashText(marketId), count) == number - 1;
     }
 
     boolean containsShard(int shardId) {
