@@ -193,6 +193,18 @@ class FleetCommandTest {
         }
     }
 
+    @Test
+    void partitionTradesOnlyOnTheShardsThatItRecords() throws Exception {
+        try (LocalCluster cluster = startCluster(1);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            assertThat(countCommandsAfterRun("1/2")).isPositive();
+            assertThat(client.getQueries().getShard(2).join().historyPosition()).isZero();
+
+            assertThat(countCommandsAfterRun("2/2")).isPositive();
+            assertThat(client.getQueries().getShard(2).join().historyPosition()).isPositive();
+        }
+    }
+
     private long countCommandsAfterRun(String partition) {
         String output = runFleet("results", "--until", CLOCK_START, "--partition", partition);
         Matcher matcher = Pattern.compile("(\\d+) commands decided").matcher(output);
