@@ -7,7 +7,7 @@
 - **Fix on one shard.** Its markets commit together. If a tick leaves releases or curtailments waiting in both directions, `JointReduction`
   executes the part that fits every limit, and moves the allowances. The releases have one price, and their energy moves the slices as relief does.
 - **Fix between shards.** A release requests only what the opposite releases of its own feeder leave. Before, `CurveBuilder` requested the whole
-  fill, and the parent gave it nothing.
+  fill, and the parent gave the headroom to a queued order.
 - **Tests.** `JointReductionTest`, `OpposingLimitsTest.deratingTakesEffectBetweenTheOppositeLimitsOnOneShard`, and in `MinimumPowerAllowanceTest`
   `cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit` and `releaseRequestsOnlyWhatTheOppositeReleasesOfItsFeederLeave`. All fail without
   the fixes, except the one in which a limit must keep both fills firm.

@@ -226,7 +226,7 @@ class MinimumPowerAllowanceTest {
                 .build());
     }
 
-    /** The sell needs only 2 kW beside the buy of its own feeder, which is all that the substation has. */
+    /** The sell needs only 2 kW beside the buy of its own feeder. The part-slot buy of "d" would keep those 2 kW. */
     @Test
     void releaseRequestsOnlyWhatTheOppositeReleasesOfItsFeederLeave() {
         TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000)
@@ -235,11 +235,13 @@ class MinimumPowerAllowanceTest {
         placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
         grid.place("a", buy(1500));
         grid.place("c", buy(1000));
-        grid.setLimits("substation", 2000, 0);
-        grid.setLimits("left", 0, 20_000);
+        grid.setLimits("substation", 0, 0);
         grid.runPriceRounds();
-
         List.of("a", "c", "seller").forEach(grid::cancel);
+        grid.place("d", buy(5000).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
+
+        grid.setLimits("substation", 2000, 0);
         grid.runTicks(120);
 
         assertThat(List.of("a", "c", "seller")).map(grid::sumEnergyWh).containsOnly(0L);
