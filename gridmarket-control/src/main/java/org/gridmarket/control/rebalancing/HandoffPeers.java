@@ -63,6 +63,11 @@ final class HandoffPeers implements MoveDriver.Cluster, AutoCloseable {
     }
 
     @Override
+    public void checkLeadership(int shardId) {
+        shards.requireLeader(shardId);
+    }
+
+    @Override
     public void checkControlShard() throws InterruptedException {
         proposer.readLatestView();
     }

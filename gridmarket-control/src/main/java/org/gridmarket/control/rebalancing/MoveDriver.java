@@ -39,6 +39,9 @@ final class MoveDriver {
          */
         void checkMemory(MarketMove move, long marketBytes) throws IOException;
 
+        /** Throws unless this node still leads the shard. */
+        void checkLeadership(int shardId);
+
         /** Throws unless the control shard can commit. */
         void checkControlShard() throws InterruptedException;
 
@@ -87,6 +90,9 @@ final class MoveDriver {
             } catch (TimeoutException | UnreadableArchiveException | InvalidInputException exception) {
                 step.setAbort(String.valueOf(exception.getMessage()));
             }
+            // The driver of a later leader may be far from this step, and the markets would stay frozen until it gets
+            // here.
+            cluster.checkLeadership(move.getSourceShardId());
             progress = commitOnSource(step);
         }
         if (progress.getPhase() == Phase.FROZEN) {

@@ -1,6 +1,7 @@
 package org.gridmarket.control.rebalancing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,6 +171,17 @@ class MoveDriverTest {
                     .as("%d units are missing", missingCharges)
                     .isEqualTo(isSettled);
             assertThat(gap.isEmpty()).as("%s", gap).isEqualTo(isSettled);
+        }
+    }
+
+    @Test
+    void aDeposedLeaderDoesNotFreezeTheMarkets() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            cluster.deposeLeader();
+
+            assertThatThrownBy(() -> cluster.moveMarkets(2)).hasMessageContaining("does not lead shard 1");
+
+            cluster.checkOwner(1);
         }
     }
 

@@ -72,6 +72,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private long nextSequence = 1;
     private int remainingCrashPoints = -1;
     private int unreachableShardId;
+    private boolean isDeposed;
     private int retainedSegmentCount = Integer.MAX_VALUE;
 
     static final class CrashException extends RuntimeException {
@@ -204,10 +205,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         pastCalls.forEach(Runnable::run);
         assertThat(getAssignment().getShardId()).isEqualTo(shardId);
         assertThat(runTradingRound()).containsExactly(shardId);
-        long lastPosition = executeCommand(shardId, TestCommands.createCommand(DEVICE_ID, 1))
-                .repeats()
-                .get(0)
-                .lastPosition();
+        long lastPosition = repeatFirstCommand(shardId).lastPosition();
         int expiredCount =
                 (int) getState(shardId).getDeviceHistory().findFirstSequence(lastPosition, emittedEvents.size()) - 1;
         long expiredBeforeMillis = getState(shardId).readExpiredBeforeMillis();
@@ -223,6 +221,12 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         checkStatement(
                 shardId, TestClusters.CLOCK.startMillis() + Duration.ofHours(5).toMillis());
         return expiredCount;
+    }
+
+    BatchOutcome.Repeat repeatFirstCommand(int shardId) {
+        return executeCommand(shardId, TestCommands.createCommand(DEVICE_ID, 1))
+                .repeats()
+                .get(0);
     }
 
     /** Lets time pass, fills some more segments, and restarts both shards. */
@@ -276,6 +280,17 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
 
     @Override
     public void checkMemory(MarketMove move, long marketBytes) {}
+
+    void deposeLeader() {
+        isDeposed = true;
+    }
+
+    @Override
+    public void checkLeadership(int shardId) {
+        if (isDeposed) {
+            throw new IllegalStateException("this node does not lead shard " + shardId);
+        }
+    }
 
     @Override
     public void checkControlShard() {
