@@ -4,12 +4,14 @@
 - **Symptom.** After an upgrade, edited prices with an unchanged `published_at` were skipped with a warning, and the command exited with 0. So was
   a shard's only forecast, with exit code 1. 55f484b applied both.
 - **Cause.** A change record of 0.1.0 has no mark for a load, so it counted as an operator's change. Only skipped base load set the exit code.
-- **Fix.** `LegacyRecords` recognizes a load by the calls of its client: a first load opens markets, and a repeated one sends batches of base load
-  and then supply. Any file may overwrite those values. Any skipped row now gives exit code 1, also in a resumed first load.
+- **Fix.** `LegacyRecords` recognizes a first load by the markets that its client opened.
+  Any file may overwrite those values. Any skipped row now gives exit code 1, also in a resumed first load.
   Supply or base load that equals the present value is not skipped (`OlderScenarioTest.loadIsIncompleteOnlyIfARowDiffersFromALaterChange`).
   An operator's batch of base load and other changes, which the first rule took for a load, is protected again.
 - **Tests.** `UpgradeTest.loadedSupplyCanBeEditedAfterAnUpgradeAndAnOperatorsCannot`, on data that 55f484b wrote, and three cases of `ChangeLedgerTest`.
   The former expected failure used a record without a client or a response. An operator's call leaves exactly that record, so passing it would have let
   a rerun restore an older price. It now has the fields that a load wrote.
-- **Limit.** A repeated load that sent a shard at most one forecast left the same records as the HTTP API. Its edits are refused by name.
-  A Java program whose only calls were those of a repeated load counts as one.
+- **Second test.** An independent test of the fix found that `add-feeder` opens a market too, through the client of the node's HTTP API. An operator's
+  next supply cut then counted as a load's, and a rerun undid it. Such a call no longer counts (`newFeederOfAnEarlierReleaseIsNoLoad`, which failed before).
+  A rule for repeated loads was removed, because an operator's Java program that publishes forecasts in batches matched it too.
+- **Limit.** A repeated load by 0.1.0 left the same records as an operator. Edits of its values are refused by name, unless their rows have a later time.

@@ -12,10 +12,13 @@ import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
 
 /**
- * Converts the change records of 0.1.0, in which a limit has no direction and a scenario's row has no mark. Each load ran in a
- * client of its own, so the calls of a client show whether it was one. Any other client counts as an operator's.
+ * Converts the change records of 0.1.0, in which a limit has no direction and a scenario's row has no mark. Only a first load
+ * is recognizable, by the markets that its client opened. Any other record counts as an operator's change.
  */
 final class LegacyRecords {
+    /** AddMarket, SetBaseLoad, OpenMarket and AddChild. */
+    private static final int ADD_FEEDER_OPERATION_COUNT = 4;
+
     private LegacyRecords() {}
 
     /** The records of one {@code Operations.applyAll} on this shard. */
@@ -32,9 +35,11 @@ final class LegacyRecords {
                     Math.max(0, ChangeLedger.parseResponse(record).getAppliedCount() - record.getSubjectsCount());
         }
 
-        /** A record that a move has copied has subjects only. */
+        /** A node adds a feeder through the client of its HTTP API, so that call must not count. */
         boolean isSetup() {
-            return setupOperationCount > 1 || kinds.containsAll(Set.of(Kind.ENROLMENT, Kind.BASE_LOAD));
+            boolean mayAddFeeder = setupOperationCount + subjectCount <= ADD_FEEDER_OPERATION_COUNT
+                    && (kinds.isEmpty() || hasOnly(Kind.BASE_LOAD));
+            return setupOperationCount > 1 && !mayAddFeeder;
         }
 
         boolean hasOnly(Kind kind) {
@@ -63,29 +68,25 @@ final class LegacyRecords {
     private static Set<Long> findLoaderIds(List<ChangeRecord> records) {
         Map<Long, NavigableMap<Long, Call>> callsByClientId = new HashMap<>();
         for (ChangeRecord record : records) {
-            callsByClientId
-                    .computeIfAbsent(record.getTicket().getClientId(), clientId -> new TreeMap<>())
-                    .computeIfAbsent(record.getTicket().getClientStartNanos(), startNanos -> new Call())
-                    .addRecord(record);
+            // A record that a move has copied has no id, and only some of its call.
+            if (record.getTicket().getId() != 0) {
+                callsByClientId
+                        .computeIfAbsent(record.getTicket().getClientId(), clientId -> new TreeMap<>())
+                        .computeIfAbsent(record.getTicket().getClientStartNanos(), startNanos -> new Call())
+                        .addRecord(record);
+            }
         }
         callsByClientId.remove(0L);
-        callsByClientId.values().removeIf(calls -> !isFirstLoad(calls) && !isRepeatedLoad(calls));
+        callsByClientId.values().removeIf(calls -> !isFirstLoad(calls));
         return callsByClientId.keySet();
     }
 
     /** A first load sets up markets and enrols devices. Its last call also has the supply and the limits. */
     private static boolean isFirstLoad(NavigableMap<Long, Call> calls) {
-        boolean endsWithSupply = calls.lastEntry().getValue().kinds.contains(Kind.SUPPLY);
+        Call last = calls.lastEntry().getValue();
+        boolean endsWithSupply = last.kinds.contains(Kind.SUPPLY) && last.subjectCount > 1;
         return calls.values().stream().anyMatch(Call::isSetup)
                 && calls.headMap(calls.lastKey(), !endsWithSupply).values().stream()
                         .allMatch(call -> call.isSetup() || call.hasOnly(Kind.ENROLMENT));
-    }
-
-    /** A repeated load sends base load in batches, unlike the HTTP API, and then the supply in one call. */
-    private static boolean isRepeatedLoad(NavigableMap<Long, Call> calls) {
-        boolean endsWithSupply = calls.lastEntry().getValue().hasOnly(Kind.SUPPLY);
-        return calls.values().stream().anyMatch(call -> call.hasOnly(Kind.BASE_LOAD) && call.subjectCount > 1)
-                && calls.headMap(calls.lastKey(), !endsWithSupply).values().stream()
-                        .allMatch(call -> call.hasOnly(Kind.BASE_LOAD));
     }
 }

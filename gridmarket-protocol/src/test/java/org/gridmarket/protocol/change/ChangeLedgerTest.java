@@ -137,19 +137,25 @@ class ChangeLedgerTest {
     void loneSubjectThatAnEarlierReleaseLoadedSupersedesNoRow() {
         assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 3, SUPPLY)))
                 .isEmpty();
-        assertThat(listProtectedSubjects(
-                        createLegacyRecord(LOADER_ID, 1, 3, FIRST_FORECAST),
-                        createLegacyRecord(LOADER_ID, 2, 1, SUPPLY)))
+        assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 5, FIRST_FORECAST)))
                 .isEmpty();
     }
 
     @Test
     void baseLoadThatAnEarlierReleaseLoadedSupersedesNoRow() {
         assertThat(listProtectedSubjects(
-                        createLegacyRecord(LOADER_ID, 1, 2, FIRST_FORECAST, SECOND_FORECAST),
-                        createLegacyRecord(LOADER_ID, 2, 1, SUPPLY),
+                        createLegacyRecord(LOADER_ID, 1, 6, FIRST_FORECAST, SECOND_FORECAST),
+                        createLegacyRecord(LOADER_ID, 2, 2, SUPPLY, SUPPLY),
                         createLegacyRecord(OPERATOR_ID, 3, 1, SECOND_FORECAST)))
                 .containsExactly(SECOND_FORECAST);
+    }
+
+    @Test
+    void newFeederOfAnEarlierReleaseIsNoLoad() {
+        assertThat(listProtectedSubjects(
+                        createLegacyRecord(OPERATOR_ID, 1, 4, FIRST_FORECAST),
+                        createLegacyRecord(OPERATOR_ID, 2, 1, SUPPLY)))
+                .containsExactly(FIRST_FORECAST, SUPPLY);
     }
 
     @Test
@@ -158,7 +164,7 @@ class ChangeLedgerTest {
                 .containsExactly(SUPPLY);
         assertThat(listProtectedSubjects(createLegacyRecord(OPERATOR_ID, 1, 2, FIRST_FORECAST, SUPPLY)))
                 .containsExactly(FIRST_FORECAST, SUPPLY);
-        assertThat(listProtectedSubjects(createLegacyRecord(0, 1, 2, FIRST_FORECAST, SECOND_FORECAST)))
+        assertThat(listProtectedSubjects(createLegacyRecord(OPERATOR_ID, 1, 2, FIRST_FORECAST, SECOND_FORECAST)))
                 .containsExactly(FIRST_FORECAST, SECOND_FORECAST);
     }
 
