@@ -18,4 +18,15 @@
   would be simpler, but a vehicle below a full limit could then buy no relief. Under 36 s of a slot is no demand.
 - **Test:** `OversizedOrderTest`. Nine of its cases fail without the fix.
 - **Cost:** One column in a summary and one in a signal. A parent with less unsold headroom than a child signals that child more often.
-- **Limit:** An order counts as demand while it fits, and until its feeder's next curve after another feeder has taken the headroom.
+
+## Fourth trigger: an order that is about to be oversized
+
+- **Found by:** An independent comparison of random books with an exhaustive search.
+- **Symptom:** Under 8 kW, a flexible and a fixed order of 7 kW each got a share of 4 kW. The flexible one bought 3 kW at £550/MWh, and the other share stayed unsold.
+- **Cause:** The fixed order is oversized only after the other feeder's sale has been reported, signalled and counted in a new curve. The round was faster.
+- **Fix:** `Summary.UNSTARTED` sums the demand of all orders that hold less than their minimum power. An order that can take any power bids only where a limit
+  binds without that demand. This travels with the demand and the binding signal, so it depends on no timing.
+- **Test:** The last two tests of `OversizedOrderTest`. Five of their seven cases fail without the fix.
+- **Cost:** One more column in a summary. Such an order buys relief only once the others have taken the headroom, which holdback can delay until the gate.
+- **Limit:** For a buyer that is itself unstarted, another order counts as demand while it fits, and until its feeder's next curve after that.
+  Otherwise, vehicles that all have a minimum power could buy no relief before the gate.

@@ -168,6 +168,11 @@ public final class Boundary {
         return isAncestorBinding(row) && (rows.get(row, Row.TERMS) & Signal.OVERSIZED_ONLY) == 0;
     }
 
+    /** Returns whether an ancestor binds even without the {@link Summary#UNSTARTED} demand. */
+    public boolean isAncestorRationingStarted(int row) {
+        return isAncestorBinding(row) && (rows.get(row, Row.TERMS) & Signal.UNSTARTED_ONLY) == 0;
+    }
+
     /** Returns the flow that this market could reach if no other market sold any more. */
     public int getMaxFlow(int row) {
         return Math.min(getOwnLimit(row), Signal.toggleMaxAllowance(link.getIncoming(row, Signal.MAX_ALLOWANCE)));

@@ -7,7 +7,13 @@ public final class Curve {
     public static final int COLUMN_COUNT = Summary.RELEASED;
 
     private static final int[] DEADBAND_COLUMNS = {
-        Summary.FLOOR, Summary.BAND_POINTS, Summary.RENT_POINTS, Summary.CAPACITY, Summary.POSITION, Summary.OVERSIZED
+        Summary.FLOOR,
+        Summary.BAND_POINTS,
+        Summary.RENT_POINTS,
+        Summary.CAPACITY,
+        Summary.POSITION,
+        Summary.OVERSIZED,
+        Summary.UNSTARTED
     };
 
     private final long[] columns = new long[COLUMN_COUNT];
@@ -68,6 +74,7 @@ public final class Curve {
         columns[Summary.LOWEST_FLOOR] = boundary.capLowestFloor(row, columns[Summary.LOWEST_FLOOR]);
         long cappedWatts = Math.max(0, columns[Summary.BAND_POINTS] - ceilingWatts);
         columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);
+        columns[Summary.UNSTARTED] = Math.max(0, columns[Summary.UNSTARTED] - cappedWatts);
         for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }

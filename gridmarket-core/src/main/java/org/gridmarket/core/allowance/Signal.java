@@ -38,6 +38,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that says that no ancestor would bind without the {@link Summary#OVERSIZED} demand. */
     public static final int OVERSIZED_ONLY = 1 << 14;
 
+    /** The flag in {@link #TERMS} that says the same of the {@link Summary#UNSTARTED} demand. */
+    public static final int UNSTARTED_ONLY = 1 << 15;
+
     private static final int OPEN = 1;
 
     private Signal() {}

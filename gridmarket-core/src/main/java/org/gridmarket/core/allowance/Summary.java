@@ -54,8 +54,11 @@ public final class Summary {
     /** The part of {@link #BAND_POINTS} whose minimum powers exceed the unsold headroom, so that only relief can fill it. */
     public static final int OVERSIZED = MIN_STEP + 1;
 
+    /** The part of {@link #BAND_POINTS} whose orders hold less than their minimum powers. It includes {@link #OVERSIZED}. */
+    public static final int UNSTARTED = OVERSIZED + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = OVERSIZED + 1;
+    public static final int RELEASED = UNSTARTED + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

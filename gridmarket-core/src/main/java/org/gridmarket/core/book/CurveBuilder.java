@@ -244,12 +244,20 @@ final class CurveBuilder {
         int firstSlot = slot;
         for (; maxCost != Integer.MAX_VALUE && slot < endSlot; slot++) {
             if (maxCost < book.workspace.topCosts[slot] && slots.get(slot)) {
-                demand.addAtLevel(firstSlot, slot, orders.getLevel(order), watts);
+                addUnfilledOrder(order, firstSlot, slot, watts);
                 addRequest(ranker, order, slot, watts);
                 firstSlot = slot + 1;
             }
         }
+        addUnfilledOrder(order, firstSlot, endSlot, watts);
+    }
+
+    /** Adds the requests of an order without fills, in unranked slots in which it accepts every rent. */
+    private void addUnfilledOrder(int order, int firstSlot, int endSlot, long watts) {
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
+        if (orders.getMinWatts(order) > 1) {
+            demand.addUnstarted(firstSlot, endSlot, watts);
+        }
     }
 
     /** Requests {@code maxWatts} in each slot from {@code firstSlot} on, or what the order's and its device's fills leave. */
@@ -319,6 +327,9 @@ final class CurveBuilder {
         if (reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)))) {
             demand.addOversized(slot, watts);
         }
+        if (reliefQuoter.isUnstarted(order, slot)) {
+            demand.addUnstarted(slot, slot + 1, watts);
+        }
     }
 
     private void addPendingRelease(int order, BitSet slotsAtMinimum) {
@@ -367,10 +378,12 @@ final class CurveBuilder {
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
         curve.add(Summary.OVERSIZED, demand.getOversizedWatts(slot));
+        curve.add(Summary.UNSTARTED, demand.getUnstartedWatts(slot));
         reliefQuoter.setExcessWatts(
                 row,
                 curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row),
-                demand.getOversizedWatts(slot));
+                demand.getOversizedWatts(slot),
+                demand.getUnstartedWatts(slot));
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));

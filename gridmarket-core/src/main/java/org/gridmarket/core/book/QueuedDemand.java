@@ -20,6 +20,9 @@ final class QueuedDemand {
     /** By slot, the {@link Summary#OVERSIZED} part of the demand that accepts any rent. */
     private final long[] oversizedWatts = new long[Horizon.MAX_SLOT_COUNT];
 
+    /** Its {@link Summary#UNSTARTED} part, as the change from the slot before. */
+    private final long[] unstartedWatts = new long[Horizon.MAX_SLOT_COUNT + 1];
+
     /** By slot, the least power on which a request can start, or 0. */
     private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
@@ -35,6 +38,7 @@ final class QueuedDemand {
         }
         Arrays.fill(releaseWatts, 0, slotCount, 0);
         Arrays.fill(oversizedWatts, 0, slotCount, 0);
+        Arrays.fill(unstartedWatts, 0, slotCount, 0);
         Arrays.fill(minStepWatts, 0, slotCount, 0);
         rankedRequests.clear();
     }
@@ -51,9 +55,14 @@ final class QueuedDemand {
     /** Turns the changes into totals. Call it once, after the last addition. */
     void finish(int slotCount) {
         for (long[] watts : levelWatts) {
-            for (int slot = 1; slot < slotCount; slot++) {
-                watts[slot] += watts[slot - 1];
-            }
+            accumulateChanges(watts, slotCount);
+        }
+        accumulateChanges(unstartedWatts, slotCount);
+    }
+
+    private static void accumulateChanges(long[] watts, int slotCount) {
+        for (int slot = 1; slot < slotCount; slot++) {
+            watts[slot] += watts[slot - 1];
         }
     }
 
@@ -73,6 +82,15 @@ final class QueuedDemand {
 
     long getOversizedWatts(int slot) {
         return oversizedWatts[slot];
+    }
+
+    void addUnstarted(int firstSlot, int endSlot, long watts) {
+        unstartedWatts[firstSlot] += watts;
+        unstartedWatts[endSlot] -= watts;
+    }
+
+    long getUnstartedWatts(int slot) {
+        return unstartedWatts[slot];
     }
 
     void addStep(int slot, int watts) {

@@ -42,10 +42,15 @@ final class ReliefQuoter {
     /** The rows that would have no such excess without the {@linkplain #isOversized oversized} orders. */
     private final BitSet oversizedRows = new BitSet();
 
+    /** The same for the {@linkplain #isUnstarted unstarted} orders. */
+    private final BitSet unstartedRows = new BitSet();
+
     // The inputs and the result of the last scan.
     private final BitSet congestedRows = new BitSet();
     /** The congested rows in which no limit would bind without the oversized orders. */
     private final BitSet unrationedRows = new BitSet();
+    /** The same for the unstarted orders. */
+    private final BitSet unrationedStartedRows = new BitSet();
 
     private List<Long> offeredRowIds = List.of();
     private List<ReliefQuote> quotes = List.of();
@@ -66,8 +71,9 @@ final class ReliefQuoter {
         return excessWatts.get(row, 0);
     }
 
-    /** Sets the excess, to which oversized orders contribute {@code oversizedWatts}. */
-    void setExcessWatts(int row, long watts, long oversizedWatts) {
+    /** Sets the excess, to which oversized orders contribute {@code oversizedWatts}, and unstarted ones {@code unstartedWatts}. */
+    void setExcessWatts(int row, long watts, long oversizedWatts, long unstartedWatts) {
+        unstartedRows.set(row, watts > 0 && watts <= unstartedWatts);
         oversizedRows.set(row, watts > 0 && watts <= oversizedWatts);
         setExcessWatts(row, watts);
     }
@@ -92,9 +98,18 @@ final class ReliefQuoter {
                 && matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row)) > unsoldWatts;
     }
 
-    /** Returns whether only oversized orders congest {@code row}, and so leave its headroom to {@code order}. */
+    /** Returns whether the order holds less than its minimum power. If it has a minimum, the workspace must hold its schedule. */
+    boolean isUnstarted(int order, int slot) {
+        return orders.getMinWatts(order) > 1 && matcher.computeMinIncreaseWatts(order, slot) > 1;
+    }
+
+    /**
+     * Returns whether only oversized orders congest {@code row}, and so leave its headroom to {@code order}. For an order that can take
+     * any power, no unstarted order counts, because its own fill may make that one oversized.
+     */
     boolean fitsWithoutRelief(int order, int row) {
-        return unrationedRows.get(row) && !isOversized(order, row);
+        return (unrationedRows.get(row) && !isOversized(order, row))
+                || (unrationedStartedRows.get(row) && !isUnstarted(order, Horizon.toSlot(row)));
     }
 
     /** Notes that the boundary of {@code row} changed. */
@@ -102,9 +117,15 @@ final class ReliefQuoter {
         boolean congested = getExcessWatts(row) > 0 || boundary.isAncestorBinding(row);
         boolean unrationed =
                 congested && (getExcessWatts(row) == 0 || oversizedRows.get(row)) && !boundary.isAncestorRationing(row);
-        if (congested != congestedRows.get(row) || unrationed != unrationedRows.get(row)) {
+        boolean unrationedStarted = congested
+                && (getExcessWatts(row) == 0 || unstartedRows.get(row))
+                && !boundary.isAncestorRationingStarted(row);
+        if (congested != congestedRows.get(row)
+                || unrationed != unrationedRows.get(row)
+                || unrationedStarted != unrationedStartedRows.get(row)) {
             congestedRows.set(row, congested);
             unrationedRows.set(row, unrationed);
+            unrationedStartedRows.set(row, unrationedStarted);
             markIncomplete();
         }
     }
@@ -333,6 +354,8 @@ final class ReliefQuoter {
         Bits.shiftDown(congestedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(oversizedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(unrationedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(unstartedRows, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(unrationedStartedRows, Horizon.ROWS_PER_SLOT);
     }
 
     void transfer(Codec codec) {
@@ -344,6 +367,8 @@ final class ReliefQuoter {
         if (codec.getVersion() > 2) {
             codec.transferBits(oversizedRows);
             codec.transferBits(unrationedRows);
+            codec.transferBits(unstartedRows);
+            codec.transferBits(unrationedStartedRows);
             incomplete = codec.transfer(incomplete);
         }
         if (codec.getVersion() == 2) {

@@ -161,16 +161,24 @@ final class SignalWriter {
                 : openLevelCount < boundary.getOpenLevelCount(row);
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
-        if (rentLevel == RentCurve.TOP_LEVEL
-                && !boundary.isAncestorRationing(row)
-                && (boundary.isAncestorBinding(row) || sum.get(Summary.OVERSIZED) > 0)
-                && sum.get(Summary.BAND_POINTS) - sum.get(Summary.OVERSIZED) <= ownLimit) {
-            terms |= Signal.OVERSIZED_ONLY;
+        if (rentLevel == RentCurve.TOP_LEVEL) {
+            if (!boundary.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {
+                terms |= Signal.OVERSIZED_ONLY;
+            }
+            if (!boundary.isAncestorRationingStarted(row) && fitsWithoutDemand(row, sum, Summary.UNSTARTED)) {
+                terms |= Signal.UNSTARTED_ONLY;
+            }
         }
         if (escrow.isOverloaded(row)) {
             terms |= mustCurtailAll(row) ? Signal.OVERLOADED | Signal.CURTAIL_ALL : Signal.OVERLOADED;
         }
         return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
+    }
+
+    /** Returns whether the congested {@code row} fits this market's own limit without the demand in {@code column}. */
+    private boolean fitsWithoutDemand(int row, Curve sum, int column) {
+        return (boundary.isAncestorBinding(row) || sum.get(column) > 0)
+                && sum.get(Summary.BAND_POINTS) - sum.get(column) <= boundary.getOwnLimit(row);
     }
 
     /** Returns whether {@code row} may have fills, and no mandatory targets can make the flow fit a negative capacity. */

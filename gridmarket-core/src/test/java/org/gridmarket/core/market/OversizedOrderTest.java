@@ -6,6 +6,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -88,6 +89,56 @@ class OversizedOrderTest {
         placeOrder(grid, "b", sell(3500).withSlots(SLOT, SLOT).withLimitPrice(ENERGY_PRICE + RENT));
 
         assertThat(grid.sumEnergyWh("b")).isZero();
+    }
+
+    /** Each feeder gets a share of 4 kW, and the fixed order is not oversized until the other feeder has reported its sale. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 0", "BUY, 250", "SELL, 250"})
+    void orderBuysNoReliefBecauseOfOneThatIsAboutToBeOversized(Side side, int delayMillis) {
+        int sign = side.getDirection().getSign();
+        TestGrid grid = new GridBuilder()
+                .addNode("gsp", null, 8000)
+                .addNode("left", "gsp", 100_000)
+                .addNode("substation", "gsp", 100_000)
+                .addNode("right", "substation", 100_000)
+                .addDevices("right", "flexible", "seller")
+                .set(Parameter.MAX_RELIEF_RENT, RENT)
+                .assignShards(4)
+                .build();
+        grid.enrolDevice(new Device("fixed", "home", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
+        placeOrder(
+                grid,
+                "seller",
+                createOrder(side == Side.BUY ? Side.SELL : Side.BUY, 7000).withLimitPrice(ENERGY_PRICE + sign * RENT));
+        grid.getNetwork().setPolicy(message -> List.of(delayMillis));
+
+        grid.place("flexible", createOrder(side, 7000));
+        placeOrder(grid, "fixed", createOrder(side, 7000).withLimitPrice(ENERGY_PRICE));
+        grid.runTicks(60_000 / MarketShard.TICK_MILLIS);
+        grid.getNetwork().clearFaults();
+        grid.advanceThroughGates(SLOT);
+
+        assertThat(grid.sumEnergyWh("seller")).isZero();
+        assertThat(grid.sumEnergyWh("flexible")).isEqualTo(sign * 3500L);
+    }
+
+    /** Holdback leaves 1.2 kW, which either order could take at the gate. The flexible one needs 0.4 kW of it. */
+    @ParameterizedTest
+    @CsvSource({"left, true", "left, false", "substation, true", "substation, false"})
+    void orderBuysReliefOnlyIfAFixedPowerTakesTheHeadroom(String bindingId, boolean fixedOrderFills) {
+        TestGrid grid = createTree(bindingId, 1000);
+        placeOrder(grid, "a", createOrder(Side.BUY, 7200));
+        placeOrder(grid, "fixed", createOrder(Side.BUY, 1000).withLimitPrice(ENERGY_PRICE));
+        placeOrder(grid, "b", createOrder(Side.SELL, 7000).withLimitPrice(ENERGY_PRICE + RENT));
+        assertThat(grid.sumEnergyWh("b")).isZero();
+
+        grid.amend(
+                fixedOrderFills ? "fixed" : "a",
+                createOrder(Side.BUY, fixedOrderFills ? 1000 : 7200).withLevel(ServiceLevel.GOLD));
+        grid.advanceThroughGates(SLOT);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3600);
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(fixedOrderFills ? -100 : 0);
     }
 
     private static TestOrder createOrder(Side side, long watts) {
