@@ -106,13 +106,13 @@ final class MarketCensus {
                 .toList());
     }
 
-    /** A move within the recovered cell leaves no receipt, so the market's events before that move may be lost as well. */
+    /** A move within the recovered cell leaves no receipt, so the market's events and postings before that move may be lost as well. */
     private ImportReceipt includeEventsOfCell(ImportReceipt receipt) {
         ImportReceipt.Builder result = receipt.toBuilder();
         if (!Collections.disjoint(
                 view.getReplicaNodeIds(receipt.getArrival().getSourceShardId()),
                 view.getReplicaNodeIds(receipt.getPreviousArrival().getSourceShardId()))) {
-            result.getPreviousArrivalBuilder().clearArrivalEventCount();
+            result.getPreviousArrivalBuilder().clearArrivalEventCount().clearArrivalLedgerHash();
         }
         return result.build();
     }
