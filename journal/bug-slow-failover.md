@@ -15,7 +15,7 @@ The check now applies the 2 s limit in runs with moves too, at the feeders that 
 **Old repeats** (`OldRepeatTest`, expected failure). Replies are ordered, so a slow one cannot be passed. Answering it as retryable would still hold that
 device's later commands for the whole walk. A fix needs a stored index of decisions or skip links in the history, and was not built.
 
-The last two rows are from this run on four busy cores, in which 3 of 12 slow leaders and none of 12 kills broke the limit:
+The last two rows are from this run on four busy cores, in which 3 of 12 slow leaders and none of 12 kills broke the limit. Its repeat, also before the fix and with stack sampling, waited 2.0 and 2.1 s for slow leaders and 2.7 s after a kill.
 
 ```sh
 ./gridmarket fault-check --faults 24 --nodes 3 --kinds KILL_LEADER,SLOW_WRITES --moves --seed 11 --clock-speed 360 \

@@ -51,12 +51,10 @@ public final class ReplicaDirectories {
      * Recovers from a lost majority: makes this replica the only member of its group, with the log that it has. Start
      * it, then add replicas with {@link ReplicatedLog#changeMembers}. Entries that it lacks are lost. Call it on one
      * replica only, while the others are stopped; when they return, they quarantine their data.
+     *
+     * @param now orders this recovery after an earlier one of another replica
      */
-    public static void forceRecovery(Path directory) throws IOException {
-        forceRecovery(directory, Instant.now());
-    }
-
-    static void forceRecovery(Path directory, Instant now) throws IOException {
+    public static void forceRecovery(Path directory, Instant now) throws IOException {
         if (readLastIndex(directory) == 0) {
             throw new IOException(directory + " holds no log to recover from");
         }

@@ -118,7 +118,7 @@ class RejoinTest extends ClusterFixture {
         List<String> abandonedValues = List.copyOf(cluster.acknowledgedValues.subList(1, 4));
         cluster.acknowledgedValues.removeAll(abandonedValues);
 
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
         cluster.startNodes("c");
         cluster.commitValues(1);
         cluster.startNodes("a", "d");
@@ -135,7 +135,7 @@ class RejoinTest extends ClusterFixture {
         startMembers();
         cluster.assertNoValueLost("c");
         cluster.stopNodes("a", "b", "c");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
         cluster.backUpDisk("c");
         cluster.startNodes("c");
         cluster.commitValues(1);
@@ -185,7 +185,7 @@ class RejoinTest extends ClusterFixture {
 
     @Test
     void recoveryPermitSurvivesAChangeOfPermissions() throws IOException {
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
         Path vote = cluster.getDirectory("c").resolve("current/vote");
         Object changeTime = Files.getAttribute(vote, "unix:ctime");
         Path probe = Files.createFile(cluster.getDirectory("c").resolve("probe"));
@@ -206,7 +206,7 @@ class RejoinTest extends ClusterFixture {
     @ValueSource(booleans = {false, true})
     void usedRecoveryPermitIsNotRestored(boolean usesHardLinks) throws IOException {
         Path survivor = cluster.getDirectory("c");
-        ReplicaDirectories.forceRecovery(survivor);
+        ReplicaDirectories.forceRecovery(survivor, Instant.EPOCH);
         Path permit = survivor.resolve("recovery-permit");
         Path vote = survivor.resolve("current/vote");
         Path backup = survivor.resolveSibling("permit-backup");
@@ -239,7 +239,7 @@ class RejoinTest extends ClusterFixture {
         cluster.stopNodes("a", "b");
         for (int startCount = 0; startCount < 2; startCount++) {
             cluster.stopNodes("c");
-            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"));
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
             cluster.startNodes("c");
             cluster.commitValues(1);
         }

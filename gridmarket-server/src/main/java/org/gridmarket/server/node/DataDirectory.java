@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ public final class DataDirectory {
     public void forceRecovery() throws IOException, InterruptedException {
         try (Closeable lock = acquireLock()) {
             for (int shardId : readLastIndexes().keySet()) {
-                ReplicaDirectories.forceRecovery(getLogDirectory(shardId));
+                ReplicaDirectories.forceRecovery(getLogDirectory(shardId), Instant.now());
             }
         }
     }
