@@ -254,7 +254,7 @@ public final class ClusterCommand {
                 output.println(
                         "The rows that the warnings name were not applied, because their values have been changed since."
                                 + " All other rows were. Set those values with 'gridmarket base-load', 'supply', 'limit' or 'margin',"
-                                + " or remove the rows.");
+                                + " give the rows a later time, or remove them.");
                 return false;
             }
             printReadiness(output, clusterFile);

@@ -47,7 +47,7 @@ final class LegacyRecords {
         }
     }
 
-    /** Returns {@code records} in the present format. A load's rows get the time 0, so that any file may overwrite them. */
+    /** Returns {@code records} in the present format. A load's rows take its start, the latest time that they can have had. */
     static List<ChangeRecord> convertRecords(List<ChangeRecord> records) {
         Set<Long> loaderIds = findLoaderIds(records);
         List<ChangeRecord> convertedRecords = new ArrayList<>();
@@ -58,7 +58,7 @@ final class LegacyRecords {
                     .forEach(
                             subject -> converted.addSubjects(subject.toBuilder().setKind(Kind.EXPORT_LIMIT)));
             if (loaderIds.contains(record.getTicket().getClientId())) {
-                converted.getTicketBuilder().setFromTimetable(true).clearStartMillis();
+                converted.getTicketBuilder().setFromTimetable(true);
             }
             convertedRecords.add(converted.build());
         }

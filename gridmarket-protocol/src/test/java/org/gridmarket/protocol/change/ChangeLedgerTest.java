@@ -13,6 +13,7 @@ import org.gridmarket.protocol.v1.ChangeTicket;
 import org.junit.jupiter.api.Test;
 
 class ChangeLedgerTest {
+    private static final long LOAD_MILLIS = 1000;
     private static final long LOADER_ID = 7;
     private static final long OPERATOR_ID = 8;
     private static final ChangeSubject SUPPLY = ChangeSubjects.createSubject(ChangeSubject.Kind.SUPPLY, "g");
@@ -151,6 +152,12 @@ class ChangeLedgerTest {
     }
 
     @Test
+    void loadOfAnEarlierReleaseSupersedesAnEarlierRow() {
+        assertThat(listProtectedSubjects(LOAD_MILLIS - 1, createLegacyRecord(LOADER_ID, 1, 6, FIRST_FORECAST, SUPPLY)))
+                .containsExactly(FIRST_FORECAST, SUPPLY);
+    }
+
+    @Test
     void newFeederOfAnEarlierReleaseIsNoLoad() {
         assertThat(listProtectedSubjects(
                         createLegacyRecord(OPERATOR_ID, 1, 4, FIRST_FORECAST),
@@ -169,17 +176,21 @@ class ChangeLedgerTest {
     }
 
     private static List<ChangeSubject> listProtectedSubjects(ChangeRecord... legacyRecords) {
+        return listProtectedSubjects(LOAD_MILLIS, legacyRecords);
+    }
+
+    private static List<ChangeSubject> listProtectedSubjects(long rowMillis, ChangeRecord... legacyRecords) {
         ChangeLedgerState state = ChangeLedgerState.newBuilder()
                 .addAllRecords(List.of(legacyRecords))
                 .build();
         return new ChangeLedger(state, 200)
-                .listChangedParts(createRowTicket(10, 0), List.of(FIRST_FORECAST, SECOND_FORECAST, SUPPLY));
+                .listChangedParts(createRowTicket(10, rowMillis), List.of(FIRST_FORECAST, SECOND_FORECAST, SUPPLY));
     }
 
     private static ChangeRecord createLegacyRecord(
             long clientId, long order, int appliedCount, ChangeSubject... subjects) {
         return ChangeRecord.newBuilder()
-                .setTicket(createTicket(order, 1000 * order).toBuilder()
+                .setTicket(createTicket(order, LOAD_MILLIS).toBuilder()
                         .setClientId(clientId)
                         .setClientStartNanos(order))
                 .addAllSubjects(List.of(subjects))

@@ -53,7 +53,9 @@ final class MemoryAdmission {
         return describeRefusal(
                 requiredBytes > memory.getEnrolmentLimitBytes()
                         || leader.getReplica().getMemoryState() != MemoryState.MEMORY_OK,
-                operation.hasEnrolDevices() ? "devices" : "supply or base load beyond the next week");
+                operation.hasEnrolDevices()
+                        ? "devices"
+                        : (operation.hasPublishSupply() ? "supply" : "base load") + " beyond the next week");
     }
 
     private static long estimateAddedBytes(ShardQueries queries, OperationProto.Operation operation) {
