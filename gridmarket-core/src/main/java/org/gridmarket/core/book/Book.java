@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
@@ -81,6 +82,14 @@ final class Book {
         slices = new FeederSlices(boundary, new BalancingHandler(this));
         maker = new MarketMaker(boundary, ledger, slices);
         offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
+        orders.setRowListener(this::updateOrderRows);
+    }
+
+    private void updateOrderRows(RowMapping mapping) {
+        releaseCredits.updateOrderRows(mapping);
+        depthWait.updateOrderRows(mapping);
+        releaseWait.updateOrderRows(mapping);
+        slices.updateOrderRows(mapping);
     }
 
     /** Returns the first second of the order's window that can still be traded. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
@@ -194,6 +195,20 @@ final class DepthWait {
         Bits.shiftDown(waitingSlots, 1);
     }
 
+    void updateOrderRows(RowMapping mapping) {
+        mapping.updateKeys(deadlinesByOrder, 0);
+        markTimedOrders();
+        int reservationCount = reservedWattsByOrder.size();
+        mapping.updateKeys(reservedWattsByOrder, 0);
+        if (reservedWattsByOrder.size() < reservationCount) {
+            book.offers.markImproved(0, 1, ScanPriority.PROMPT);
+        }
+    }
+
+    private void markTimedOrders() {
+        deadlinesByOrder.tailMap(0L).keySet().forEach(order -> timedOrders.set(order.intValue()));
+    }
+
     void transfer(Codec codec) {
         Deadline blank = new Deadline(0, 0, NO_TARGET);
         if (codec.getVersion() > 1) {
@@ -201,7 +216,7 @@ final class DepthWait {
         }
         if (codec.getVersion() > 2) {
             codec.transferMap(deadlinesByOrder, blank, deadline -> deadline.transfer(codec));
-            deadlinesByOrder.tailMap(0L).keySet().forEach(order -> timedOrders.set(order.intValue()));
+            markTimedOrders();
             codec.transferMap(reservedWattsByOrder, 0L, watts -> codec.transfer((long) watts));
             retryDue = codec.transfer(retryDue);
         } else if (codec.getVersion() == 2) {

@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -49,7 +50,16 @@ final class ReleaseCredits {
     void transfer(Codec codec) {
         if (codec.getVersion() > 2) {
             codec.transferMap(creditsByKey, 0L, credit -> codec.transfer((long) credit));
-            creditsByKey.keySet().forEach(key -> accountOrders.set((int) (key >> Integer.SIZE)));
+            markAccountOrders();
         }
+    }
+
+    void updateOrderRows(RowMapping mapping) {
+        mapping.updateKeys(creditsByKey, Integer.SIZE);
+        markAccountOrders();
+    }
+
+    private void markAccountOrders() {
+        creditsByKey.keySet().forEach(key -> accountOrders.set((int) (key >> Integer.SIZE)));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.DepthDemands;
@@ -221,6 +222,11 @@ public final class FeederSlices {
     /** Returns whether the order has requested depth in {@code row} that the supply point has at its limit price. */
     public boolean hasFillDemand(int order, int row) {
         return waitingFills.hasDemand(horizon.toEpochSlot(Horizon.toSlot(row)), Horizon.toDirection(row), order);
+    }
+
+    public void updateOrderRows(RowMapping mapping) {
+        waitingFills.updateOrderRows(mapping);
+        waitingReleases.updateOrderRows(mapping);
     }
 
     /** Sets the depth that the order's release needs in the row's direction, until {@link #beginReleasePass}. */

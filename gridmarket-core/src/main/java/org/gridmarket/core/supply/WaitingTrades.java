@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -68,6 +69,10 @@ final class WaitingTrades {
 
     void removeSlot(long epochSlot) {
         getSlotDemands(epochSlot).clear();
+    }
+
+    void updateOrderRows(RowMapping mapping) {
+        mapping.updateKeys(demandsByKey, 0);
     }
 
     private SortedMap<Long, Demand> getSlotDemands(long epochSlot) {

@@ -12,6 +12,7 @@ import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -172,6 +173,34 @@ class SliceValueTest {
                         .mapToLong(RecordedEvent::sumAmounts)
                         .sum())
                 .isBetween(0L, 4L * HIGH_PRICE);
+    }
+
+    @Test
+    void releaseInPartsKeepsItsRefundWhenTheOrdersMoveToOtherRows() {
+        assertThat(computeCostOfCancelledBuy(12)).isEqualTo(computeCostOfCancelledBuy(0));
+    }
+
+    /** A neighbour places {@code orderCount} orders for another slot while a part of the release waits for depth. */
+    private long computeCostOfCancelledBuy(int orderCount) {
+        buildSuppliedTree(4, 4000);
+        grid.enrolDevice(
+                TestGrid.createDevice("neighbour", grid.getDevice("c").device().feederId()));
+        TestOrder otherOrder = buy(100).withSlots(3, 3);
+        grid.place("neighbour", otherOrder);
+        grid.place("c", buy(5000));
+        grid.runTicks(200);
+        grid.cancel("c");
+        assertThat(grid.sumEnergyWh("c")).isStrictlyBetween(0L, 5000L);
+
+        for (int index = 0; index < orderCount; index++) {
+            grid.submit("neighbour", Action.PLACE, "other-" + index, otherOrder, Command.NO_QUOTE);
+        }
+        grid.runTicks(200);
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+        return grid.listEvents("c").stream()
+                .mapToLong(RecordedEvent::sumAmounts)
+                .sum();
     }
 
     @Test
