@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.RebalancingGrpc;
+import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.node.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +90,37 @@ class LostCellTest {
             assertThat(state.getMembersList()).isEqualTo(expected.getMembersList());
             assertThat(state.getRemovedMemberIdsList()).containsExactly("node-6");
             TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "after"));
+        }
+    }
+
+    @Test
+    void firstMoveOfAMarketIsRetriedUntilItsCellReturns(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(
+                        ClientOptions.of(cluster.getClusterFile()).withTimeout(Duration.ofMinutes(2)))) {
+            ControlView view = new ControlView(new ClusterMaintenance(client).readState());
+            String marketId = view.getState().getMarketsList().stream()
+                    .filter(market ->
+                            view.getReplicaNodeIds(market.getShardId()).contains("node-4"))
+                    .findFirst()
+                    .orElseThrow()
+                    .getMarket()
+                    .getId();
+            for (String nodeId : NEW_NODE_IDS) {
+                cluster.stopNode(nodeId);
+            }
+
+            var start = client.callAnyNode(
+                    RebalancingGrpc.getStartMoveMethod(),
+                    StartMoveRequest.newBuilder()
+                            .addMarketIds(marketId)
+                            .setDestinationShardId(1)
+                            .build());
+            // A node's own query of a shard times out after 10 s.
+            awaitCondition().during(Duration.ofSeconds(12)).until(() -> !start.isCompletedExceptionally());
+            startNodes(cluster, NEW_NODE_IDS);
+
+            assertThat(start.get().getDestinationShardId()).isEqualTo(1);
         }
     }
 
