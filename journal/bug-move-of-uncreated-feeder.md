@@ -5,3 +5,4 @@
 - **Cause:** shards and backups take any recorded move as proof that its market exists.
 - **Fix:** a market's first move starts only if its shard has it. The refusal says to repeat the addition.
 - **Test:** `MoveChangesTest`. It calls the new check, so it could not run without the fix.
+- **Follow-up:** the first version answered `INTERNAL` while the source had no leader, which stopped a fault check. It now answers `UNAVAILABLE` (`LostCellTest.firstMoveOfAMarketIsRetriedUntilItsCellReturns`).

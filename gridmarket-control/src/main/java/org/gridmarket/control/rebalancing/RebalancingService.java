@@ -1,5 +1,6 @@
 package org.gridmarket.control.rebalancing;
 
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.List;
@@ -125,7 +126,12 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
                 .filter(market -> market != null && !market.hasMove())
                 .map(MarketAssignment::getShardId)
                 .collect(Collectors.toSet());
-        return Futures.gather(shardIds, shardId -> queries.getShard(shardId).thenApply(ShardState::marketIds));
+        return Futures.gather(shardIds, shardId -> queries.getShard(shardId).thenApply(ShardState::marketIds))
+                .exceptionally(failure -> {
+                    throw Status.UNAVAILABLE
+                            .withDescription(Futures.unwrap(failure).getMessage())
+                            .asRuntimeException();
+                });
     }
 
     /** A move that has already failed when the proposer plans again must not start a second time. */
