@@ -12,6 +12,8 @@
 | A supplier's correction has no event, so its loss went unnoticed | The receipt's rows are settled in any case. Without them, a hash of the ledger's totals shows the loss | `DepartureLossTest` |
 | Until its first entry, a recovered shard answered queries from its outdated copy | It answers `UNAVAILABLE` | `LostMoveTest.recoveredShardAnswersNoQueryFromAnOutdatedCopy` |
 
+The tests of the first row and the last two were seen to fail without their fixes.
+
 **Cost.** A move takes one more entry on the destination, which holds the markets' open ledger rows for about a second, or until a dead replica of the source is
 replaced. More recoveries need every shard's leader before they decide or answer anything.
 

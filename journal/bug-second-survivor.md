@@ -5,6 +5,6 @@
 - **Cause:** each recovery took the epoch after its own log's, so both logs had the same terms. The control versions and the orders of changes collided too.
 - **Fix:** a forced recovery's epoch is at least the number of 10 s intervals since 2025. The later command therefore outranks the earlier one everywhere.
 - **Rejected:** a lone survivor that yields to running peers. Other cells would still cache its higher control version, and it fails once a spare has joined that survivor.
-- **Test:** `RejoinTest.earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica`.
+- **Test:** `RejoinTest.earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica`, which fails without the fix.
 - **Cost:** terms and versions exceed 2^53 after a forced recovery, so the term metric omits the epoch.
 - **Limit:** the two replicas share nothing but time. If the second host's clock is behind by more than the time between the commands, the first recovery wins.

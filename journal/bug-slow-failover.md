@@ -9,7 +9,7 @@
 | 3.9 s at a moving feeder | A deposed leader's driver logged that it lacked the package, and the move ended 3.7 s later | That driver had committed the freeze through the new leader, whose own driver had yet to get there | Fixed |
 | 2.6 and 3.6 s, late in a run | A gateway relayed the decision 2 s before the direct stream answered. In a second run, 15 of 18 stack samples of response threads were in a chain walk | A repeat of an old command reads every later event of its device, a compressed block for each, and the stream's other replies wait. A new leader has no cached positions | Open |
 
-**Fix.** A driver checks that its node still leads before it freezes or aborts (`MoveDriverTest.aDeposedLeaderDoesNotFreezeTheMarkets`).
+**Fix.** A driver checks that its node still leads before it freezes or aborts (`MoveDriverTest.aDeposedLeaderDoesNotFreezeTheMarkets`, which fails without that).
 The check now applies the 2 s limit in runs with moves too, at the feeders that did not move.
 
 **Old repeats** (`OldRepeatTest`, expected failure). Replies are ordered, so a slow one cannot be passed. Answering it as retryable would still hold that

@@ -4,10 +4,10 @@ Independent tests of the clients and the operator's tools tried these on develop
 
 | Result | Leads |
 |---|---|
-| A bug, now fixed | [An archive that times out](bug-archive-timeout.md), [a missing history file](bug-missing-history-file.md), [a large settlement](bug-fleet-settlement-limit.md), [streams at a failover](bug-streams-close-at-failover.md), [a cursor past the end](bug-cursor-past-end.md), [change records in moves](bug-08-rerun-overrides-change.md), [the scenario's hash](bug-ignored-minimum-power.md) |
+| A bug, now fixed | [An archive that times out](bug-archive-timeout.md), [a missing history file](bug-missing-history-file.md), [a large settlement](bug-fleet-settlement-limit.md), [streams at a failover](bug-streams-close-at-failover.md), [a cursor past the end](bug-cursor-past-end.md), [change records in moves](bug-08-rerun-overrides-change.md), [the scenario's hash](bug-ignored-minimum-power.md), [a removed node's readiness](bug-removed-node-ready.md), [a stalled backup](bug-external-archive-stalls-backup.md) |
 | Held | A really full disk; faults during backups, moves, `rebalance` and replacement; two-cell upgrades from both releases, also during a move; certificate renewal; statements over 85 days; settlement beyond 35 days; a damaged archive file; changes after a forced recovery; `resume` with a frozen node; clients over TLS through partitions; quote streams; rounding; the demo's buttons |
-| Confirmed, and unchanged | A read-only token cannot read moves or loads. An aggregator can read parameters over gRPC. A removed node answers `/readyz` with 200. A `baseLoad` list may name a half hour twice. OpenADR lags a trade by up to 3 s. `submitNext` and quote subscriptions wait out a client's partition from a leader |
-| Seen once, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores. A damaged external archive stalled a backup for over 70 s. `audit` found a relief purchase 1,169 W short of its sale |
+| Confirmed, and unchanged | A read-only token cannot read moves or loads. An aggregator can read parameters over gRPC. A `baseLoad` list may name a half hour twice. OpenADR lags a trade by up to 3 s. `submitNext` and quote subscriptions wait out a client's partition from a leader |
+| Seen once, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores. `audit` found a relief purchase 1,169 W short of its sale |
 | Not tried | `bench` seed 7312 at full size, a node that fails during `override-gate`, and settlement on a node that lacks a new cell |
 
 An independent check of clients' records ran on commit `2570d65b`, with 14 faults and 13,616 decisions, and **failed** six times. Two cancelled fills
