@@ -30,3 +30,4 @@
 - **Cost:** One more column in a summary. Such an order buys relief only once the others have taken the headroom, which holdback can delay until the gate.
 - **Limit:** For a buyer that is itself unstarted, another order counts as demand while it fits, and until its feeder's next curve after that.
   Otherwise, vehicles that all have a minimum power could buy no relief before the gate.
+  If the flexible demand alone exceeds the limit, it still buys relief for the other feeder's unused share too (an expected failure in `OversizedOrderTest`).

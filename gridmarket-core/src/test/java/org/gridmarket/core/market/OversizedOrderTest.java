@@ -8,6 +8,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -15,6 +16,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +97,20 @@ class OversizedOrderTest {
     @ParameterizedTest
     @CsvSource({"BUY, 0", "BUY, 250", "SELL, 250"})
     void orderBuysNoReliefBecauseOfOneThatIsAboutToBeOversized(Side side, int delayMillis) {
+        TestGrid grid = tradeBesideFixedOrder(side, delayMillis, 7000);
+
+        assertThat(grid.sumEnergyWh("seller")).isZero();
+        assertThat(grid.sumEnergyWh("flexible")).isEqualTo(side.getDirection().getSign() * 3500L);
+    }
+
+    @Test
+    @ExpectedFailure("an order bids its whole shortfall while an unstarted order's feeder holds a share")
+    void orderBuysOnlyItsExcessBesideOneThatIsAboutToBeOversized() {
+        assertThat(tradeBesideFixedOrder(Side.BUY, 250, 9000).sumEnergyWh("seller"))
+                .isEqualTo(-500);
+    }
+
+    private TestGrid tradeBesideFixedOrder(Side side, int delayMillis, int flexibleWatts) {
         int sign = side.getDirection().getSign();
         TestGrid grid = new GridBuilder()
                 .addNode("gsp", null, 8000)
@@ -112,14 +128,12 @@ class OversizedOrderTest {
                 createOrder(side == Side.BUY ? Side.SELL : Side.BUY, 7000).withLimitPrice(ENERGY_PRICE + sign * RENT));
         grid.getNetwork().setPolicy(message -> List.of(delayMillis));
 
-        grid.place("flexible", createOrder(side, 7000));
+        grid.place("flexible", createOrder(side, flexibleWatts));
         placeOrder(grid, "fixed", createOrder(side, 7000).withLimitPrice(ENERGY_PRICE));
         grid.runTicks(60_000 / MarketShard.TICK_MILLIS);
         grid.getNetwork().clearFaults();
         grid.advanceThroughGates(SLOT);
-
-        assertThat(grid.sumEnergyWh("seller")).isZero();
-        assertThat(grid.sumEnergyWh("flexible")).isEqualTo(sign * 3500L);
+        return grid;
     }
 
     /** Holdback leaves 1.2 kW, which either order could take at the gate. The flexible one needs 0.4 kW of it. */
