@@ -11,6 +11,6 @@ Independent tests of the clients and the operator's tools tried these on develop
 | Seen once, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores. After a new limit price, an order kept 0.305 kWh beyond it with no release pending, until the amendment was repeated. Named quotes rank slots by their mean cost (£1.22 against £0.99). A drain that a recovery lost in the recovered cell itself made the removed node a member again |
 | Not tried | `bench` seed 7312 at full size |
 
-An independent check of clients' records ran on commit `2570d65b`, with 14 faults and 13,616 decisions, and **failed** six times. Two cancelled fills
-stayed firm, which resembles the known case between feeders. Four releases of sells were better for the home than any fill's mean price. That
-checker predates the release by each Wh's own price, which may explain them. Neither kind was traced. Durability, order, flows and settlement held.
+An independent check of clients' records failed six times on commit `2570d65b`. Two cancelled fills were the [known case](bug-releases-between-feeders.md)
+between shards. Four refunds followed the rule that a release counts each Wh at its own price, which that checker lacked. A second reader found its
+corrected bound justified, but wider than the rule needs.

@@ -13,7 +13,7 @@ An independent reading of the manual at 55f484b listed 26 places, N1 to N26, in 
 | N8 | Local trading can stop | Stays. Each stop protects acknowledged data or a limit. A full disk passes cancels, and an archive outage no longer stalls a move |
 | N9, N10 | Order is per device, and replay covers the retention | Stay. Shards share no order, and disks are finite. Incomplete data is [refused](bug-11-missing-cell.md) |
 | N11 | Congestion rent has three parts | Stays. Settlement itemizes them, and their sum balances the books |
-| N12 | The supplier keeps a spread | [Fixed](bug-34-supplier-payment.md), except for a cut-off feeder. `audit` still tolerates 1% |
+| N12 | The supplier keeps a spread | [Fixed](bug-34-supplier-payment.md). `audit` still tolerates 1% |
 | N13, N15 | Old quotes and herds | [Mass events](bug-60-mass-events.md) run in steps. Herds beyond capacity are open |
 | N14 | Quotes carry no congestion price by default | Stays. The curve is a parameter, and [no longer pays](bug-26-curve-rent.md) for round trips |
 | N16, N17 | Inflated orders and fairness targets | Splitting is [neutral](bug-39-split-orders.md). Inflation and late cancels are open |

@@ -34,10 +34,10 @@ The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of
 | `MaintenanceTest`, `LostMoveTest`, `StallDetectorTest`, both `RecoveryTest`s, `AuditTest`, `HistoryCheckerTest`, `HttpApiTest` | More cases, or the same on new interfaces | As strict or stricter | None |
 | The fault check's workloads | Optional additions | As strict: they draw no random number when off | None |
 | `write_upgrade_fixture.py` | Optional overloads, and the late orders two hours earlier | As strict | None |
-| `StoredShard`, `MoveAudit` | After a lost departure, limits, supply and message sources are checked only from 72 hours later. A repair's digest is not compared | **Weaker.** The logs lack those fills, but unaffected trees are exempt too. `audit` prints the start | **Open** |
+| `StoredShard`, `MoveAudit` | After a lost departure, limits, supply and message sources were checked only from 72 hours later | Weaker | The exemption is removed |
 | `history_damage_spreads.py`, a reproduction outside the repository | Repeats load and restart until both peers copy a snapshot | Stricter: no undamaged node may report damage. It repeats only a precondition | None |
 | `now_cursor_loses_events.py`, likewise | Accepts 503 during the fault | Stricter: a 503 issues no cursor, and a 410 or a repeated event now fails | None |
-| `gateway_now_cursor_loses_events.py`, likewise | Accepts `OUT_OF_RANGE` for the cursor `incomplete` | As strict on silent loss. **Weaker** on resuming: that client must read its schedules again | **Open** |
+| `gateway_now_cursor_loses_events.py`, likewise | Accepted `OUT_OF_RANGE` for the cursor `incomplete` | Weaker on resuming | A gateway issues no such cursor, and both original scripts pass |
 
 ## The repairs and later changes
 
