@@ -236,24 +236,35 @@ final class Matcher {
             book.depthWait.reserveHeadroom(
                     order, Units.computePowerWatts(deferredWh + 1, getSecondsAfterWait(segment)));
         }
-        if (energyWh < availableWh) {
-            slotDemandWh += availableWh - energyWh;
-            book.slices.requestFillDepth(
-                    order,
-                    getSegmentRow(order),
-                    slotDemandWh + energyWh,
-                    energyWh,
-                    evaluator.getMaxCost(segments.getSlot()));
+        boolean lacksDepth = energyWh < availableWh;
+        if (lacksDepth) {
+            requestDepth(order, availableWh - energyWh, energyWh);
         }
         if (energyWh > 0) {
             int seconds = segments.getSeconds(segment);
             int watts = computeFillWatts(segment, energyWh, maxWatts);
             if (orders.isBelowMinimum(order, watts)) {
-                return fillStartOfSegment(order, segment, energyWh, maxWatts) + deferredWh;
+                long filledWh = fillStartOfSegment(order, segment, energyWh, maxWatts);
+                if (lacksDepth && filledWh < energyWh) {
+                    // A round would otherwise take away the depth that this fill has left unused.
+                    requestDepth(order, energyWh - filledWh, 0);
+                }
+                return filledWh + deferredWh;
             }
             trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, watts, false);
         }
         return energyWh + deferredWh;
+    }
+
+    /** Adds {@code missingWh} to the order's demand in the present slot, in which it is about to fill {@code fillingWh}. */
+    private void requestDepth(int order, long missingWh, long fillingWh) {
+        slotDemandWh += missingWh;
+        book.slices.requestFillDepth(
+                order,
+                getSegmentRow(order),
+                slotDemandWh + fillingWh,
+                fillingWh,
+                evaluator.getMaxCost(segments.getSlot()));
     }
 
     /** Returns the power at which the segment holds {@code energyWh} more. */

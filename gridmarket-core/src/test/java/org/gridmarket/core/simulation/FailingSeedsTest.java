@@ -17,4 +17,9 @@ class FailingSeedsTest {
     void reliefLockEnds() {
         new FaultSimulation(18_780, Profile.STANDARD).runSteps();
     }
+
+    @Test
+    void fillBelowItsMinimumPowerKeepsItsSupplyDepth() {
+        new FaultSimulation(1601, Profile.OVERLOAD).runSteps();
+    }
 }
