@@ -15,9 +15,6 @@ final class SnapshotTrigger {
     static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
     private static final int LEADER_BYTES_FACTOR = 4;
-
-    /** After a whole cell's restart, a node may replay three such logs on one core with code that is not compiled yet. */
-    private static final long LEADER_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(12);
     /** A transfer writes, copies and loads the state. */
     private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
 
@@ -75,10 +72,10 @@ final class SnapshotTrigger {
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
     boolean isDue(boolean leading) {
-        long replayNanos =
-                Math.max(leading ? LEADER_REPLAY_NANOS : REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
         return byteCount >= jitterFactor * options.snapshotLogBytes() * (leading ? LEADER_BYTES_FACTOR : 1)
                 || entryCount >= jitterFactor * options.snapshotEntryCount()
-                || applyNanos >= jitterFactor * replayNanos;
+                || (!leading
+                        && applyNanos
+                                >= jitterFactor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos));
     }
 }
