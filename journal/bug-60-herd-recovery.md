@@ -15,6 +15,9 @@ Afterwards one of 320,000/s got 39,000, and its slowest second had 79,000 decisi
 
 ## Open
 
+On three cores, three builds ran once each. The first passed, and the second missed the heap's limit. The last cleared its backlog in 5 s, but p99 then passed
+100 ms too often for five normal seconds in a row. It had been up to 93 ms before the herd. The cause was not isolated.
+
 With three nodes on one core, the scenario still fails. Ticks and three JVMs' compilers saturate that core with no command at all, and p99 is over 100 ms before the herd.
 `SequencerTest` has an expected failure for each of two causes:
 
