@@ -44,3 +44,8 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `SettlementPagerTest`, `MarketCacheTest`, `ChangeBatcherTest` | New constructor arguments and visibility | As strict |
 | `GoldenSnapshotTest`, `ReliefLockTest`, `ClusterBackupTest`, `TokenReachTest`, `DivergedLeaderTest`, `DivergenceDetectorTest`, `MassEventTest.largeBookWithoutHeadroomCrossesInSteps` | Helpers extracted for new tests | As strict: same inputs and assertions |
 | `TestGrid`, `NodeModel`, `SimulatedCluster`, `UnreplicatedShard`, `Replay` | They record or report more | As strict: the defaults are unchanged |
+
+## Open
+
+`SlotTrades.canNetToZero` searches subsets of fills, and does not end in useful time for some seeds. On `5c17b62b`, seeds 2,500 to 7,499 of
+`MoneyPropertiesTest` passed. The runs of seeds 0 to 2,499 and 7,500 to 9,999 were stopped in that method after 23 minutes, without a result.

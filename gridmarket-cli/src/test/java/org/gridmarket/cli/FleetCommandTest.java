@@ -197,11 +197,13 @@ class FleetCommandTest {
     void partitionTradesOnlyOnTheShardsThatItRecords() throws Exception {
         try (LocalCluster cluster = startCluster(1);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
+            long loadedPosition = client.getQueries().getShard(2).join().historyPosition();
+
             assertThat(countCommandsAfterRun("1/2")).isPositive();
-            assertThat(client.getQueries().getShard(2).join().historyPosition()).isZero();
+            assertThat(client.getQueries().getShard(2).join().historyPosition()).isEqualTo(loadedPosition);
 
             assertThat(countCommandsAfterRun("2/2")).isPositive();
-            assertThat(client.getQueries().getShard(2).join().historyPosition()).isPositive();
+            assertThat(client.getQueries().getShard(2).join().historyPosition()).isGreaterThan(loadedPosition);
         }
     }
 
