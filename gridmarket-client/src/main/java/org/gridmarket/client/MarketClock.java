@@ -9,6 +9,10 @@ package org.gridmarket.client;
  */
 public record MarketClock(long readingMillis, double speed, long readingNanos) {
     public long getMarketMillis() {
-        return readingMillis + (long) ((double) (System.nanoTime() - readingNanos) * speed / 1e6);
+        return getMarketMillis(System.nanoTime());
+    }
+
+    public long getMarketMillis(long nowNanos) {
+        return readingMillis + (long) ((double) (nowNanos - readingNanos) * speed / 1e6);
     }
 }

@@ -43,27 +43,25 @@ final class FleetConnection implements AutoCloseable {
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
-    private static final long CLOCK_REFRESH_NANOS = 1_000_000_000;
 
     private final Partition partition;
     private final RoutingTable routing;
     private final List<String> feederIds;
     private final GridClient client;
+    private final FleetClock clock;
     private final EventTotals totals;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Violations violations = new Violations();
     private final EventAudit audit = new EventAudit(violations);
     private volatile boolean closed;
-    private volatile MarketClock clock;
-    private CompletableFuture<?> clockRequest = CompletableFuture.completedFuture(null);
-    private long clockRequestNanos = System.nanoTime();
     private @Nullable EventSubscription subscription;
 
     FleetConnection(ClusterFile cluster, Scenario scenario, Partition partition) {
         this.partition = partition;
+        MarketClock reading;
         try (GridClient probe = GridClient.create(ClientOptions.of(cluster).withTimeout(CONNECT_TIMEOUT))) {
             routing = Futures.await(probe.getQueries().getRoutingTable());
-            clock = Futures.await(probe.getQueries().getClock());
+            reading = Futures.await(probe.getQueries().getClock());
         }
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             if (!routing.markets().containsKey(node.id())) {
@@ -78,6 +76,7 @@ final class FleetConnection implements AutoCloseable {
         totals = new EventTotals(SlotGrid.startingAt(
                 scenario.getStartMillis(), scenario.getParameters().getSlotMillis()));
         client = GridClient.create(ClientOptions.of(cluster).withTimeout(OUTAGE_TIMEOUT));
+        clock = new FleetClock(reading, client.getQueries()::getClock);
     }
 
     GridClient getClient() {
@@ -99,18 +98,15 @@ final class FleetConnection implements AutoCloseable {
                 Futures.await(client.getQueries().getRoutingTable()).shards().keySet(), partition::containsShard);
     }
 
-    /** Returns the market time, and requests a new reading once a second. Only the fleet's thread may call it. */
+    /** Returns the market time, and requests a new reading if one is due. Only the fleet's thread may call it. */
     long pollClock() {
         rethrowFailure();
-        if (clockRequest.isDone() && System.nanoTime() - clockRequestNanos > CLOCK_REFRESH_NANOS) {
-            clockRequestNanos = System.nanoTime();
-            clockRequest = client.getQueries().getClock().thenAccept(reading -> clock = reading);
-        }
-        return clock.getMarketMillis();
+        clock.refreshReading(System.nanoTime());
+        return clock.getMarketMillis(System.nanoTime());
     }
 
     double computeRealMillisUntil(long marketMillis) {
-        return (double) (marketMillis - clock.getMarketMillis()) / clock.speed();
+        return (double) (marketMillis - clock.getMarketMillis(System.nanoTime())) / clock.getSpeed();
     }
 
     /**
@@ -190,7 +186,7 @@ final class FleetConnection implements AutoCloseable {
     FleetFigures getFigures() {
         synchronized (totals) {
             return new FleetFigures(
-                    clock.getMarketMillis(),
+                    clock.getMarketMillis(System.nanoTime()),
                     totals.getCommandCount(),
                     totals.countRefusals(),
                     totals.getEventCount(),
