@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import java.nio.file.Path;
@@ -8,8 +9,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
@@ -121,6 +125,55 @@ class LostCellTest {
             startNodes(cluster, NEW_NODE_IDS);
 
             assertThat(start.get().getDestinationShardId()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void feederWhoseAdditionWasInterruptedCannotMove(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            for (String nodeId : NEW_NODE_IDS) {
+                cluster.stopNode(nodeId);
+            }
+            String feederId = placeFeederInSecondCell(cluster);
+            // A restart ends the nodes' own retries of the addition.
+            for (String nodeId : List.of("node-1", "node-2", "node-3")) {
+                cluster.stopNode(nodeId);
+                cluster.startNode(nodeId);
+            }
+            startNodes(cluster, NEW_NODE_IDS);
+
+            StartMoveRequest move = StartMoveRequest.newBuilder()
+                    .addMarketIds(feederId)
+                    .setDestinationShardId(1)
+                    .build();
+            assertThatThrownBy(() -> Futures.await(client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), move)))
+                    .hasMessageContaining("is placed but not created");
+        }
+    }
+
+    /** Adds feeders until one is placed in the stopped second cell, and returns its id. */
+    private static String placeFeederInSecondCell(LocalCluster cluster) {
+        try (GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(operator);
+            for (int index = 0; ; index++) {
+                String feederId = "added-" + index;
+                var addition = operator.callAnyNode(
+                        ControlGrpc.getAddFeederMethod(),
+                        AddFeederRequest.newBuilder()
+                                .setId(feederId)
+                                .setParentId("north")
+                                .build());
+                ControlView view = awaitCondition()
+                        .until(
+                                () -> new ControlView(maintenance.readState()),
+                                state -> state.findMarket(feederId) != null);
+                if (view.getReplicaNodeIds(view.findMarket(feederId).getShardId())
+                        .contains("node-4")) {
+                    return feederId;
+                }
+                addition.join();
+            }
         }
     }
 
