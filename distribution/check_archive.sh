@@ -20,3 +20,4 @@ version=$(./gridmarket --version | sed 's/^gridmarket //')
 [ "$(grep '^## ' "$project_directory/CHANGELOG.md" | grep -nF "## $version")" = "1:## $version" ]
 ./gridmarket demo --duration-seconds 5
 "$project_directory/distribution/check_grpc_example.sh" ./gridmarket "unpacked archive/examples"
+PYTHONPATH="unpacked archive/examples" python3 "$project_directory/distribution/test_charge_fleet.py"

@@ -55,7 +55,8 @@ class FleetClient:
                 requests.put(gateway_pb2.GatewayRequest(commands=batch.SerializeToString()))
 
         requests.put(gateway_pb2.GatewayRequest(event_cursor=self.cursor))
-        send_commands(list(self.undecided.values()))
+        if self.cursor != "now":  # The events from `now` begin only with the first cursor.
+            send_commands(list(self.undecided.values()))
         call = gateway_grpc.GatewayServiceStub(channel).Trade(iter(requests.get, None), metadata=self.metadata)
         try:
             for response in read_with_timeout(call):
@@ -66,6 +67,8 @@ class FleetClient:
                 send_commands([command for command, outcome in outcomes if self.handle_undecided(command, outcome)])
                 for shard_events in response.events:
                     yield from order_pb2.DeviceEventList.FromString(shard_events.batch.events).events
+                if self.cursor == "now" and response.event_cursor:
+                    send_commands(list(self.undecided.values()))
                 self.cursor = response.event_cursor or self.cursor
         finally:
             requests.put(None)
