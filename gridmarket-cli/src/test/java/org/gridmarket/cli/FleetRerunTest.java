@@ -106,6 +106,34 @@ class FleetRerunTest {
         }
     }
 
+    @Test
+    void cancelOfAReusedOrderIdIsSentOnce() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            for (int energyKwh : List.of(1, 2)) {
+                String time = Instant.ofEpochMilli(
+                                client.getQueries().getClock().join().readingMillis())
+                        .plusSeconds(2)
+                        .toString();
+                Files.writeString(
+                        directory.resolve("scenario/orders.csv"), """
+                        time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh
+                        %s,place,ev,night,buy,%d,%s,%s,7,gold,
+                        %s,cancel,ev,night,,,,,,,
+                        """.formatted(time, energyKwh, START, END, time));
+
+                runFleet(clusterOption, "first-" + energyKwh, time);
+                runFleet(clusterOption, "second-" + energyKwh, time);
+
+                assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                        .isEqualTo(2L * energyKwh + 1);
+            }
+        }
+    }
+
     private Scenario copyScenarioWithoutEvents() throws IOException {
         Path files = Files.createDirectory(directory.resolve("without-events"));
         for (String name : List.of("network.csv", "devices.csv", "supply.csv")) {

@@ -106,7 +106,11 @@ final class FleetConnection implements AutoCloseable {
     }
 
     double computeRealMillisUntil(long marketMillis) {
-        return (double) (marketMillis - clock.getMarketMillis(System.nanoTime())) / clock.getSpeed();
+        return toRealMillis(marketMillis - clock.getMarketMillis(System.nanoTime()));
+    }
+
+    double toRealMillis(long marketDurationMillis) {
+        return marketDurationMillis / clock.getSpeed();
     }
 
     /**

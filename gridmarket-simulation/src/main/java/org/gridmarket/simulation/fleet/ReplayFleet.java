@@ -1,6 +1,7 @@
 package org.gridmarket.simulation.fleet;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -24,6 +25,9 @@ public final class ReplayFleet extends Fleet {
     /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
     private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
 
+    /** The real time by which a decision can precede its row: the fleet's extrapolation plus the nodes' clock skew. */
+    private static final long MAX_CLOCK_ERROR_MILLIS = 1000;
+
     private final Scenario scenario;
     private final Consumer<String> skippedRows;
     private final Map<String, String> feederIdsByDeviceId = new Object2ObjectOpenHashMap<>();
@@ -31,6 +35,9 @@ public final class ReplayFleet extends Fleet {
 
     /** Counts the commands decided before this run, by {@link #computeKey}. */
     private final Long2IntOpenHashMap earlierCommandCounts = new Long2IntOpenHashMap();
+
+    /** The market time of the last such decision, for cancels only. */
+    private final Long2LongOpenHashMap lastCancelMillisByKey = new Long2LongOpenHashMap();
 
     private boolean hasReadHistory;
     private volatile long startMillis;
@@ -117,12 +124,21 @@ public final class ReplayFleet extends Fleet {
         Command command = event.getCommand();
         if (!hasReadHistory && command != null) {
             earlierCommandCounts.addTo(computeKey(command), 1);
+            if (command.terms() == null) {
+                lastCancelMillisByKey.put(computeKey(command), event.getTimeMillis());
+            }
         }
     }
 
     /** Matches by content, not by sequence, because another client may have used the device's sequences too. */
     private boolean matchEarlierCommand(OrderRow row) {
         long key = computeKey(row.toCommand(1));
+        // A cancel has no terms, so only its time distinguishes it from that of an earlier order with the same id.
+        if (row.terms() == null
+                && connection.toRealMillis(row.timeMillis() - lastCancelMillisByKey.get(key))
+                        > MAX_CLOCK_ERROR_MILLIS) {
+            return false;
+        }
         return earlierCommandCounts.containsKey(key) && earlierCommandCounts.addTo(key, -1) > 0;
     }
 

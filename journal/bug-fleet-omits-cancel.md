@@ -1,0 +1,7 @@
+# `fleet` omitted the cancel of a reused order id
+
+- **Found by** an independent test of the clients.
+- **Showed:** a second `orders.csv` placed and cancelled an id that the first had used. The cancel was never sent, and 30 kWh were billed.
+- **Cause:** a row counted as decided if the history had a command with its content, and a cancel has no terms.
+- **Fix:** a cancel that was decided more than 1 s of real time before its row does not count.
+- **Test:** `FleetRerunTest.cancelOfAReusedOrderIdIsSentOnce`, which failed without the fix.
