@@ -40,8 +40,11 @@ public final class UnreplicatedShard implements AutoCloseable {
     public EntryOutcome applyEntry(LogEntry.Builder entry) {
         try {
             index++;
-            EntryOutcome outcome =
-                    state.apply(index, term, entry.setMonotonicMillis(index).build());
+            EntryOutcome outcome = state.apply(
+                    index,
+                    term,
+                    entry.setMonotonicMillis(Math.max(index, entry.getMonotonicMillis()))
+                            .build());
             sentMessages.addAll(outcome.messages());
             return outcome;
         } catch (IOException exception) {

@@ -29,6 +29,9 @@ final class OperationExecutor {
     /** Higher counts come from the clock, and each skips only 2^32 orders, so that the orders fit in a long. */
     private static final int MAX_CONSECUTIVE_RECOVERY_COUNT = 2047;
 
+    private static final String LOCKED_MESSAGE =
+            "a relief trade has locked an order of a device that the operation removes";
+
     private final MarketShard markets;
     private final ShardHandoff handoff;
     private final ChangeLedger changes;
@@ -64,7 +67,10 @@ final class OperationExecutor {
         }
         ChangeRecord.Builder record = ChangeRecord.newBuilder().setTicket(batch.getTicket());
         ApplyOperationsResponse response = applyOperations(batch, record);
-        if (batch.hasTicket()) {
+        // A deferral that has changed nothing is no result, so a retry with the same ticket may execute.
+        boolean isDeferred =
+                response.getAppliedCount() == 0 && response.getError().equals(LOCKED_MESSAGE);
+        if (batch.hasTicket() && !isDeferred) {
             changes.addRecord(record.setResponse(response.toByteString()).build());
         }
         return response;
@@ -101,9 +107,7 @@ final class OperationExecutor {
                 }
                 if (!markets.apply(operation)) {
                     // As for a deferred command, the response to a move makes every client retry.
-                    return result.setMarketMoved(true)
-                            .setError("a relief trade has locked an order of a device that the operation removes")
-                            .build();
+                    return result.setMarketMoved(true).setError(LOCKED_MESSAGE).build();
                 }
                 output.onOperation(operation, bytes);
                 record.addAllSubjects(subjects);
