@@ -83,7 +83,7 @@ public final class BookQueries {
         book.readSchedule(order);
         evaluator.loadOrder(order, Command.NO_QUOTE, false);
         List<Explanation.Slot> slots = IntStream.range(book.getFirstSlot(order), book.getEndSlot(order))
-                .mapToObj(slot -> explainSlot(order, slot, evaluator.evaluateSlot(slot, deferred)))
+                .mapToObj(slot -> explainSlot(order, slot, evaluator.explainSlot(slot, deferred)))
                 .toList();
         return new Explanation(
                 book.feederId,

@@ -62,7 +62,7 @@ final class SlotEvaluator {
         if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRecentRemainder(slot)) {
             return Constraint.NO_HEADROOM;
         }
-        cost = Math.max(offers.getCost(row), homeBookings.getCostFloor(slot));
+        cost = computeCost(slot);
         if (cost > getMaxCost(slot)) {
             return Constraint.LIMIT_PRICE;
         }
@@ -77,6 +77,18 @@ final class SlotEvaluator {
         }
         cost += limited ? book.policy.computeShadowPrice(order, row) : 0;
         return Constraint.NONE;
+    }
+
+    /** Names the limit price before the headroom, because an order requests no allowance beyond its limit price. */
+    Constraint explainSlot(int slot, boolean deferred) {
+        Constraint constraint = evaluateSlot(slot, deferred);
+        return constraint != Constraint.NOT_OPEN && computeCost(slot) > getMaxCost(slot)
+                ? Constraint.LIMIT_PRICE
+                : constraint;
+    }
+
+    private int computeCost(int slot) {
+        return Math.max(offers.getCost(Horizon.toRow(slot, direction)), homeBookings.getCostFloor(slot));
     }
 
     /** The check of a named quote has counted the order's fills. */
@@ -105,7 +117,7 @@ final class SlotEvaluator {
             return Constraint.NOT_OPEN;
         }
         return offers.getFreeWatts(row) < Math.max(1, orders.getMinWatts(order))
-                        || book.horizon.hasReachedGate(Horizon.toSlot(row))
+                        || offers.getHeadroom(row, level) == offers.getFreeWatts(row)
                 ? Constraint.NO_HEADROOM
                 : Constraint.HOLDBACK;
     }

@@ -6,6 +6,8 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.Explanation;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,28 @@ class ExplanationTest {
         assertThat(explanation.slots().get(2).price().energyPrice()).isEqualTo(20_000);
         assertThat(explanation.queuedAheadCount()).isEqualTo(1);
         assertThat(explanation.rank()).isLessThan(grid.explainOrder("c").rank());
+    }
+
+    @Test
+    void limitPriceIsNamedWhileTheAllowanceIsBelowTheMinimumPower() {
+        TestGrid tree = GridBuilder.describeTree(100_000, 10_000, 100_000).build();
+        tree.enrolDevice(new Device("ev", "home-ev", "left", DeviceKind.EV, 7000, 0, 7000));
+        tree.place("ev", buy(3500).withPower(7000).withLimitPrice(TestGrid.ENERGY_PRICE - 1));
+        tree.runPriceRounds();
+
+        assertThat(tree.explainOrder("ev").slots())
+                .extracting(Explanation.Slot::constraint, Explanation.Slot::bindingNodeId)
+                .containsExactly(tuple(Explanation.Constraint.LIMIT_PRICE, null));
+    }
+
+    @Test
+    void smallHeadroomIsNotNamedAsHoldback() {
+        grid.setLimits("feeder", 10_050, 10_050);
+        grid.place("a", buy(5000));
+        grid.place("b", buy(5000));
+        grid.runPriceRounds();
+
+        assertThat(grid.explainOrder("b").slots().get(0).constraint()).isEqualTo(Explanation.Constraint.NO_HEADROOM);
     }
 
     @Test
