@@ -57,6 +57,7 @@ final class FeederRecord {
         Predicate<OrderRecord> hasEnded = order -> order.terms.deadlineMillis() <= timeMillis;
         List<OrderRecord> endedOrders = orders.stream().filter(hasEnded).toList();
         orders.removeIf(hasEnded);
+        endedOrders.forEach(OrderRecord::shareRating);
         endedOrders.forEach(order -> order.device.removeOrders(hasEnded));
         return endedOrders;
     }

@@ -31,11 +31,20 @@ public final class NetworkLoading {
 
     /**
      * Records the base load, supply, limit or margin that {@code operation} sets. Each half hour's base load must be set once.
-     * Operations of different trees may be added concurrently.
+     * A limit applies from {@code marketMillis} at the earliest. Operations of different trees may be added concurrently.
      */
-    public void addOperation(Operation operation) {
+    public void addOperation(Operation operation, long marketMillis) {
         if (operation instanceof Operation.SetLimit limit) {
-            getNode(limit.marketId()).limitChanges.add(limit);
+            if (limit.endMillis() > marketMillis) {
+                getNode(limit.marketId())
+                        .limitChanges
+                        .add(new Operation.SetLimit(
+                                limit.marketId(),
+                                Math.max(limit.startMillis(), marketMillis),
+                                limit.endMillis(),
+                                limit.importLimitWatts(),
+                                limit.exportLimitWatts()));
+            }
         } else if (operation instanceof Operation.SetMargin margin) {
             getNode(margin.marketId()).marginWatts = margin.marginWatts();
         } else if (operation instanceof Operation.PublishSupply supply) {

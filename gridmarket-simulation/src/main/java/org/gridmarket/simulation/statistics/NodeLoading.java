@@ -109,7 +109,7 @@ public final class NodeLoading {
 
     long computeUnsoldWatts(int slotIndex, Direction direction) {
         long flowWatts = computeCountedWatts(slotIndex, direction);
-        return Math.max(0, computeLimit(slotIndex, direction).meanWatts() - marginWatts - flowWatts);
+        return Math.max(0, computeLimit(slotIndex, direction).lowestWatts() - marginWatts - flowWatts);
     }
 
     public SlotLimit computeLimit(int slotIndex, Direction direction) {

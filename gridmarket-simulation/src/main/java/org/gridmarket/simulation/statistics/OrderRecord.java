@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderRecord {
     static final long DAY_MILLIS = 86_400_000;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final Shortfall.EarlierRevisions NO_REVISIONS = new Shortfall.EarlierRevisions(0, 0, 0);
 
     record DeviceSlot(DeviceRecord device, Side side, int slotIndex) {}
 
@@ -22,6 +23,11 @@ final class OrderRecord {
 
     /** The earliest instant at which any revision allowed power. */
     long startMillis = NEVER;
+
+    private Shortfall.EarlierRevisions earlierRevisions = NO_REVISIONS;
+
+    /** The part of the device's rating in this order's window that its other orders take. */
+    private long siblingWh;
 
     long cancelledMillis = NEVER;
     long importWh;
@@ -36,14 +42,40 @@ final class OrderRecord {
         this.orderId = orderId;
         this.placedMillis = placedMillis;
         this.terms = terms;
-        revise(placedMillis, terms);
+        startMillis = Math.max(placedMillis, terms.earliestStartMillis());
     }
 
     void revise(long timeMillis, OrderTerms newTerms) {
-        terms = newTerms;
+        long fromMillis = Math.max(timeMillis, newTerms.earliestStartMillis());
         if (startMillis >= timeMillis) {
-            startMillis = Math.max(timeMillis, newTerms.earliestStartMillis());
+            startMillis = fromMillis;
+        } else {
+            earlierRevisions = new Shortfall.EarlierRevisions(
+                    fromMillis, Math.max(earlierRevisions.requestedWh(), terms.energyWh()), getServedWh());
         }
+        terms = newTerms;
+    }
+
+    /** Divides the device's rating between this order and each older one whose window contains the other's. */
+    void shareRating() {
+        for (OrderRecord older = previous; older != null; older = older.previous) {
+            siblingWh += containsWindow(older) ? older.getClaimedWh() : 0;
+            older.siblingWh += older.containsWindow(this) ? getServedWh() : 0;
+        }
+    }
+
+    private long getClaimedWh() {
+        return isCancelled() ? getServedWh() : Math.min(terms.energyWh(), computeWindowWh(getMaxWatts()));
+    }
+
+    private long computeWindowWh(long watts) {
+        return Units.computeEnergyWh(watts, Math.max(0, terms.deadlineMillis() - startMillis) / 1000);
+    }
+
+    private boolean containsWindow(OrderRecord other) {
+        return terms.side() == other.terms.side()
+                && startMillis <= other.startMillis
+                && other.terms.deadlineMillis() <= terms.deadlineMillis();
     }
 
     boolean isCancelled() {
@@ -93,8 +125,9 @@ final class OrderRecord {
                         getMaxWatts(),
                         Math.min(getMaxWatts(), terms.hasMinPower() ? terms.minPowerWatts() : device.minPowerWatts),
                         terms.limitPrice(),
-                        terms.energyWh(),
-                        getServedWh());
+                        Math.min(terms.energyWh(), computeWindowWh(getRatingWatts()) - siblingWh),
+                        getServedWh(),
+                        earlierRevisions);
     }
 
     private long getMaxWatts() {

@@ -35,8 +35,8 @@ public final class ShardStatistics {
     }
 
     /** Receives an operation that the shard accepted. A feeder's devices must be enrolled before it opens. */
-    public void addOperation(Operation operation) {
-        loading.addOperation(operation);
+    public void addOperation(Operation operation, long marketMillis) {
+        loading.addOperation(operation, marketMillis);
         if (operation instanceof Operation.EnrolDevices enrolment) {
             FeederRecord feeder = feedersById.computeIfAbsent(enrolment.marketId(), id -> new FeederRecord(id, grid));
             Map<String, Integer> homeIndexes =

@@ -81,6 +81,9 @@ final class UnservedEnergy {
         List<BlockedSlot> blockedSlots = new ArrayList<>();
         double blockedWh = 0;
         double unblockedWh = 0;
+        Shortfall.EarlierRevisions earlier = shortfall.earlier();
+        double earlierWh = 0;
+        double earlierUnblockedWh = 0;
         int endIndex = Math.min(run.getSlotCount(), grid.getSlotIndex(shortfall.endMillis() - 1) + 1);
         for (int slotIndex = Math.max(0, grid.getSlotIndex(shortfall.startMillis()));
                 slotIndex < endIndex;
@@ -88,28 +91,51 @@ final class UnservedEnergy {
             if (!prices.isAcceptable(slotIndex, shortfall.direction(), shortfall.limitPrice())) {
                 continue;
             }
-            long overlapMillis = Math.min(shortfall.endMillis(), grid.getSlotStartMillis(slotIndex + 1))
-                    - Math.max(shortfall.startMillis(), grid.getSlotStartMillis(slotIndex));
-            double energyWh = shortfall.watts() * (overlapMillis / HOUR_MILLIS);
+            double energyWh = computeUsableWh(shortfall, slotIndex, shortfall.endMillis());
+            double earlierPartWh = Math.min(energyWh, computeUsableWh(shortfall, slotIndex, earlier.endMillis()));
+            earlierWh += earlierPartWh;
             Optional<NodeLoading> bindingNode = bindingNodeBySlot.get(slotIndex);
             if (bindingNode.isPresent()) {
                 blockedSlots.add(new BlockedSlot(slotIndex, bindingNode.get(), energyWh));
                 blockedWh += energyWh;
             } else {
                 unblockedWh += energyWh;
+                earlierUnblockedWh += earlierPartWh;
             }
         }
-        // What the order could have taken while no limit bound was lost to its limit price or to supply.
-        double usableWh = Math.min((double) shortfall.requestedWh(), blockedWh + unblockedWh);
+        double unrequestedWh = Math.max(0, earlierWh - earlier.requestedWh());
+        double usableWh = Math.min((double) shortfall.requestedWh(), blockedWh + unblockedWh - unrequestedWh);
+        // What the order could have taken while no limit bound was lost to its limit price, its earlier terms or
+        // supply.
+        unblockedWh -= Math.max(0, earlierUnblockedWh - earlier.servedWh());
+        usableWh = Math.min(usableWh, blockedWh + unblockedWh);
         double missedWh = Math.max(0, usableWh - Math.max((double) shortfall.servedWh(), unblockedWh));
         double share = Math.min(1, missedWh / blockedWh);
         for (BlockedSlot slot : blockedSlots) {
             Key key = new Key(slot.node(), shortfall.direction());
             unservedWh.merge(key, share * slot.energyWh(), Double::sum);
-            double energyWh = takeHeadroom(key, path, slot.slotIndex(), Math.min(missedWh, slot.energyWh()));
+            double energyWh = fitsMinimumPower(shortfall, path, slot)
+                    ? takeHeadroom(key, path, slot.slotIndex(), Math.min(missedWh, slot.energyWh()))
+                    : 0;
             missedWh -= energyWh;
             recoverableWh.merge(key, energyWh, Double::sum);
         }
+    }
+
+    /** Returns the energy at full power in the part of the slot that is inside the window and before {@code untilMillis}. */
+    private double computeUsableWh(Shortfall shortfall, int slotIndex, long untilMillis) {
+        long overlapMillis = Math.min(untilMillis, run.getGrid().getSlotStartMillis(slotIndex + 1))
+                - Math.max(shortfall.startMillis(), run.getGrid().getSlotStartMillis(slotIndex));
+        return shortfall.watts() * (Math.max(0, overlapMillis) / HOUR_MILLIS);
+    }
+
+    /** An order with a range of powers can extend a fill that it holds by any amount. */
+    private static boolean fitsMinimumPower(Shortfall shortfall, List<NodeLoading> path, BlockedSlot slot) {
+        return (shortfall.servedWh() > 0 && shortfall.minWatts() < shortfall.watts())
+                || path.stream()
+                        .allMatch(node -> node.equals(slot.node())
+                                || node.computeUnsoldWatts(slot.slotIndex(), shortfall.direction())
+                                        >= shortfall.minWatts());
     }
 
     /** Takes up to {@code maxWh} at each node of {@code path} but the {@code reinforced} one, and returns what all of them had. */

@@ -49,7 +49,7 @@ final class VirtualShard {
 
     void applyOperation(Operation operation) {
         markets.apply(operation);
-        statistics.addOperation(operation);
+        statistics.addOperation(operation, markets.getQueries().getMarketMillis());
         if (audit != null) {
             audit.addOperation(operation, markets.getQueries().getMarketMillis());
         }

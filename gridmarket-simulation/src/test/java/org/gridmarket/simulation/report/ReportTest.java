@@ -204,6 +204,50 @@ class ReportTest {
         assertThat(renderReport(runScenario())).contains("1 (200%)").doesNotContain("(125%)");
     }
 
+    @Test
+    void keepsTheOverloadBeforeAnEventThatEndsAnOutageEarly() throws IOException {
+        writeScenario(directory);
+        writeImportLimit("18:00", "20:00", 1);
+        String row = Files.readAllLines(directory.resolve("events.csv")).get(1);
+        replaceText(
+                "events.csv", row, row + "\n" + row.replace("T16:00", "T19:00").replace(",1,12", ",12,12"));
+
+        assertThat(renderAssets(runScenario()).get(0))
+                .isEqualTo("1,f,feeder,import,1,2,1,18:00:00Z,1,1,1,0,derating,1,0");
+    }
+
+    /** The feeder has 5 kW for the 10 kW that the order requests in its last hour. */
+    @Test
+    void attributesEnergyThatAnAmendmentAddedToTheLimitAfterIt() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 1, "20:00"),
+                formatOrder("19:00", "amend", "ev0", 11, "20:00"));
+        replaceText("network.csv", "12,12", "7,12");
+
+        assertThat(runScenario().getRankedAssets().get(0).unservedWh()).isBetween(5000L, 6000L);
+    }
+
+    @Test
+    void attributesNothingToAFullNodeIfOrdersUsedTheRatingOfTheirDevice() throws IOException {
+        String order = formatOrder("17:00", "place", "ev0", 20, "20:00");
+
+        writeScenario(directory, order, order.replace("order", "second"));
+
+        assertThat(runScenario().getRankedAssets().get(0).unservedWh())
+                .as("rounding of the fills")
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void recoversNothingIfTheParentHasLessThanTheMinimumPower() throws IOException {
+        writeScenario(directory, formatOrder("17:00", "place", "ev0", 10, "20:00"));
+        replaceText("network.csv", "12,12", "3,12");
+        replaceText("network.csv", "100,100", "3.2,100");
+
+        assertThat(runScenario().getRankedAssets().get(0).recoverableWh()).isZero();
+    }
+
     private void writeImportLimit(String start, String end, int limitKw) throws IOException {
         Files.writeString(
                 directory.resolve("events.csv"),

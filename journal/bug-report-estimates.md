@@ -1,0 +1,8 @@
+# The report's estimates ignored amendments, ratings and minimum powers
+
+- **Found by** an independent test of the operator's tools.
+- **Showed:** `unserved_kwh` was 0 for 8 after an amendment, and 28 for 0 where two orders shared a device. `recoverable_kwh` counted headroom below a minimum power.
+- **Cause:** the estimate applied an order's last terms to its whole window, and took each order alone.
+- **Fix:** time before the last amendment counts only up to the earlier terms. Orders with nested windows share the rating. Other nodes need the minimum power, under their lowest limit in the slot.
+- **Tests:** three cases of `ReportTest`, which failed without the fix.
+- **Limit:** both stay estimates. They ignore the quantity of supply, and the rating where windows overlap only in part.
