@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.scenario.csv.CsvTable;
@@ -36,10 +37,14 @@ final class ScenarioFiles {
             return;
         }
         String stem = CsvTable.normalizeName(fileName).replaceFirst("s?csv$", "");
+        Pattern decoratedName = Pattern.compile(
+                "(?i)([\\p{L}\\d].*\\P{L})?" + fileName.replace(".csv", "").replace("_", "\\P{L}*")
+                        + "(\\P{L}.*)?\\.(csv|tsv|xlsx?|ods)(\\.(gz|zip))?");
         for (Path file : listFiles(directory)) {
             String name = String.valueOf(file.getFileName());
-            if (name.matches("\\p{L}.*\\p{L}")
-                    && CsvTable.normalizeName(name).matches(stem + "s?(csv)?(copy)?\\d?(csv|tsv|txt|xlsx?|ods)")) {
+            boolean isVariant = name.matches("\\p{L}.*\\p{L}")
+                    && CsvTable.normalizeName(name).matches(stem + "s?(csv)?(copy)?\\d?(csv|tsv|txt|xlsx?|ods)?");
+            if ((isVariant || decoratedName.matcher(name).matches()) && !Files.isDirectory(file)) {
                 problems.report(new InvalidInputException(
                         file + ": the file is not read; save it as " + fileName + ", or move it out of the directory"));
             }

@@ -257,6 +257,12 @@ class ScenarioDirectoryTest {
                 "base_loads.csv",
                 "Events - Copy.csv",
                 "parameters.csv.txt",
+                "base_load - Sheet1.csv",
+                "study - events.csv",
+                "Copy of base_load.csv",
+                "base_load_2030-01-15.csv",
+                "base_load.csv.gz",
+                "base_load",
                 "base_load.xlsx"
             })
     void rejectsMisnamedOptionalFile(String fileName) {

@@ -140,13 +140,18 @@ public final class CsvTable implements AutoCloseable {
         }
     }
 
-    /** Returns the field without surrounding whitespace. */
-    public String getText(String column) {
+    private int getColumnIndex(String column) {
         Integer index = columnIndexes.get(column);
         if (index == null) {
             index = header.findColumn(column);
             columnIndexes.put(column, index);
         }
+        return index;
+    }
+
+    /** Returns the field without surrounding whitespace. */
+    public String getText(String column) {
+        int index = getColumnIndex(column);
         return index < 0 || index >= fields.size()
                 ? ""
                 : fields.get(index).replace(NO_BREAK_SPACE, ' ').trim();
@@ -184,7 +189,7 @@ public final class CsvTable implements AutoCloseable {
 
     public BigDecimal getDecimal(String column) {
         try {
-            return numberParser.parse(getText(column));
+            return numberParser.parse(getText(column), getColumnIndex(column));
         } catch (InvalidInputException exception) {
             throw createError(column, exception);
         }

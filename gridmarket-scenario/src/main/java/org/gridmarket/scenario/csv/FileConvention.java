@@ -1,11 +1,15 @@
 package org.gridmarket.scenario.csv;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class FileConvention<T> {
     private final CsvHeader header;
     private final Function<String, Optional<T>> classifier;
-    private @Nullable Set<T> conventions;
+    private @Nullable SetMultimap<Integer, T> conventionsByColumnIndex;
 
     /** {@code classifier} returns the convention that a field proves, if it proves one. */
     FileConvention(CsvHeader header, Function<String, Optional<T>> classifier) {
@@ -25,23 +29,27 @@ final class FileConvention<T> {
         this.classifier = classifier;
     }
 
-    /** Returns the file's convention, or throws {@code ambiguityMessage} if the file shows none or several. */
-    synchronized T resolve(String ambiguityMessage) {
-        if (conventions == null) {
-            conventions = scanFile();
+    /** Returns the convention of the selected columns, or throws {@code ambiguityMessage} if they show none or several. */
+    synchronized T resolve(IntPredicate columnFilter, String ambiguityMessage) {
+        if (conventionsByColumnIndex == null) {
+            conventionsByColumnIndex = scanFile();
         }
+        Set<T> conventions = Set.copyOf(Multimaps.filterKeys(conventionsByColumnIndex, columnFilter::test)
+                .values());
         if (conventions.size() != 1) {
             throw new InvalidInputException(ambiguityMessage);
         }
         return conventions.iterator().next();
     }
 
-    private Set<T> scanFile() {
-        Set<T> found = new HashSet<>();
+    private SetMultimap<Integer, T> scanFile() {
+        SetMultimap<Integer, T> found = HashMultimap.create();
         try (Stream<CsvRecord> records = header.openReader().stream()) {
             records.filter(record -> record.getStartingLineNumber() > header.lineNumber())
-                    .flatMap(record -> record.getFields().stream())
-                    .forEach(field -> classifier.apply(field.trim()).ifPresent(found::add));
+                    .forEach(record -> IntStream.range(0, record.getFieldCount())
+                            .forEach(index -> classifier
+                                    .apply(record.getField(index).trim())
+                                    .ifPresent(convention -> found.put(index, convention))));
         } catch (CsvParseException exception) {
             // The table reports the malformed row when it reaches it.
         }

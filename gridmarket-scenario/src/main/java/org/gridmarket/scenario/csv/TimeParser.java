@@ -97,8 +97,10 @@ final class TimeParser {
 
     private boolean resolveDayFirst() {
         return dateOrder == DateOrder.AUTO
-                ? isDayFirst.resolve("the date is ambiguous, because the file does not show whether the day or the"
-                        + " month is first; pass --date-order dmy or --date-order mdy")
+                ? isDayFirst.resolve(
+                        columnIndex -> true,
+                        "the date is ambiguous, because the file does not show whether the day or the"
+                                + " month is first; pass --date-order dmy or --date-order mdy")
                 : dateOrder == DateOrder.DMY;
     }
 

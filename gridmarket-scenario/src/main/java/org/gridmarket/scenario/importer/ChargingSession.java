@@ -37,12 +37,18 @@ public record ChargingSession(String ownerId, long startMillis, long endMillis, 
         ColumnMapping<SessionColumn> columns = new ColumnMapping<>(file, SessionColumn.values(), columnOverrides);
         List<ChargingSession> sessions = new ArrayList<>();
         Map<String, List<Long>> skippedRows = new TreeMap<>();
+        List<Long> shortenedRows = new ArrayList<>();
         try (CsvTable row = columns.openTable(REQUIRED_COLUMNS, zone)) {
             while (row.readRow()) {
-                ChargingSession session = parseRow(row, columns);
+                ChargingSession session = parseRow(row, columns, zone);
                 String defect = session == null ? "a value is missing" : session.findDefect();
-                if (defect == null) {
-                    sessions.add(session);
+                if (session != null && defect == null) {
+                    long endMillis = Math.min(session.endMillis, session.startMillis + MAX_STAY_MILLIS);
+                    sessions.add(
+                            new ChargingSession(session.ownerId, session.startMillis, endMillis, session.energyWh));
+                    if (endMillis < session.endMillis) {
+                        shortenedRows.add(row.getRowNumber());
+                    }
                 } else {
                     skippedRows
                             .computeIfAbsent(defect, key -> new ArrayList<>())
@@ -52,6 +58,11 @@ public record ChargingSession(String ownerId, long startMillis, long endMillis, 
         }
         skippedRows.forEach((defect, rows) -> notes.accept(
                 "skipped " + rows.size() + " rows in which " + defect + "; the first is row " + rows.get(0)));
+        if (!shortenedRows.isEmpty()) {
+            notes.accept("shortened " + shortenedRows.size()
+                    + " stays to 24 hours, with a faster charger where their energy needs one; the first is row "
+                    + shortenedRows.get(0));
+        }
         if (sessions.isEmpty()) {
             throw new InvalidInputException(file + ": the file has no usable session");
         }
@@ -68,7 +79,9 @@ public record ChargingSession(String ownerId, long startMillis, long endMillis, 
 
     /** Returns {@code chargerWatts}, or more if the session's energy proves that the charger is faster. */
     long computePowerWatts(long chargerWatts) {
-        return Math.max(chargerWatts, Units.computePowerWatts(energyWh, (endMillis - startMillis) / 1000));
+        return Math.max(
+                chargerWatts,
+                Units.computePowerWatts(energyWh, Math.min(endMillis - startMillis, MAX_STAY_MILLIS) / 1000));
     }
 
     private @Nullable String findDefect() {
@@ -83,7 +96,7 @@ public record ChargingSession(String ownerId, long startMillis, long endMillis, 
                 : null;
     }
 
-    private static @Nullable ChargingSession parseRow(CsvTable row, ColumnMapping<SessionColumn> columns) {
+    private static @Nullable ChargingSession parseRow(CsvTable row, ColumnMapping<SessionColumn> columns, ZoneId zone) {
         for (SessionColumn role : REQUIRED_COLUMNS) {
             if (MISSING_VALUES.contains(row.getText(columns.getColumn(role)).toUpperCase(Locale.ROOT))) {
                 return null;
@@ -91,10 +104,17 @@ public record ChargingSession(String ownerId, long startMillis, long endMillis, 
         }
         long startMillis = parseTime(row, columns, SessionColumn.START_DATE, SessionColumn.START);
         long endMillis = parseTime(row, columns, SessionColumn.END_DATE, SessionColumn.END);
+        if (endMillis < startMillis) {
+            endMillis = Instant.ofEpochMilli(endMillis)
+                    .atZone(zone)
+                    .withLaterOffsetAtOverlap()
+                    .toInstant()
+                    .toEpochMilli();
+        }
         return new ChargingSession(
                 row.getId(columns.getColumn(SessionColumn.DEVICE)),
                 startMillis,
-                Math.min(endMillis, startMillis + MAX_STAY_MILLIS),
+                endMillis,
                 row.getNumber(columns.getColumn(SessionColumn.ENERGY), Units::fromKilo));
     }
 

@@ -56,6 +56,16 @@ class CsvTableTest {
     }
 
     @Test
+    void onlyColumnsWithAUnitResolveAnotherColumnsNumber() {
+        try (CsvTable row = openFirstRow("node_id;value\n1.1;7,500")) {
+            assertThatThrownBy(() -> row.getDecimal("value")).hasMessageContaining("the number is ambiguous");
+        }
+        try (CsvTable row = openFirstRow("node_id;value;limit_kw\n1.1;7,500;2,5")) {
+            assertThat(row.getDecimal("value")).isEqualByComparingTo("7.5");
+        }
+    }
+
+    @Test
     void rejectsAmbiguousValuesWithoutEvidence() {
         try (CsvTable row = openFirstRow("node_id;value\n01/02/2027 10:00;1.234")) {
             assertThatThrownBy(() -> row.getDecimal("value"))

@@ -62,6 +62,23 @@ class SessionImportTest {
     }
 
     @Test
+    void notesAShortenedStayAndKeepsOneInTheRepeatedHour() {
+        TestFiles.writeFile(directory, "stays.csv", """
+                socket,start,end,energy_kwh
+                a,2025-10-26 02:40,2025-10-26 02:20,4
+                b,2025-10-01 18:00,2025-10-04 08:00,300
+                """);
+
+        List<ChargingSession> sessions = ChargingSession.readLog(
+                directory.resolve("stays.csv"), Map.of(SessionColumn.DEVICE, "socket"), OSLO, notes::add);
+
+        assertThat(sessions)
+                .map(session -> (session.endMillis() - session.startMillis()) / 60_000)
+                .containsExactly(40L, 1440L);
+        assertThat(notes).singleElement().asString().startsWith("shortened 1 stays to 24 hours");
+    }
+
+    @Test
     void namesTheOptionForAnUnknownColumn() {
         assertThatThrownBy(() -> readSample(Map.of())).hasMessageEndingWith("--column device=NAME");
     }
