@@ -39,6 +39,7 @@ public final class Clearing implements Allocator {
     private final CurveSums sums;
     private final ReliefRouter relief;
     private final SliceBalancer slices;
+    private final DeadlockTimer deadlockTimer;
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
 
@@ -67,6 +68,7 @@ public final class Clearing implements Allocator {
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
         slices = new SliceBalancer(boundary);
+        deadlockTimer = new DeadlockTimer(horizon.getClock());
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
@@ -294,6 +296,8 @@ public final class Clearing implements Allocator {
             // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
             rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
         }
+        deadlockTimer.setWaiting(!rowsToReport.isEmpty()
+                && rowsToReport.stream().anyMatch(row -> sums.get(row, Summary.DEADLOCK_COUNT) > 0));
         schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {
@@ -328,7 +332,7 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
-        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row));
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row), deadlockTimer.hasExpired());
     }
 
     private void grantRow(int row) {
@@ -414,5 +418,6 @@ public final class Clearing implements Allocator {
         if (codec.getVersion() > 1) {
             relief.transfer(codec);
         }
+        deadlockTimer.transfer(codec);
     }
 }

@@ -52,8 +52,13 @@ final class SignalWriter {
         return sums.get(row, Summary.FLOOR) > escrow.getCurtailmentLimit(row);
     }
 
-    /** Sets the children's targets and terms. {@code hasReleases} says whether allowance has returned since the last grants. */
-    void clearRow(int row, boolean hasReleases) {
+    /**
+     * Sets the children's targets and terms.
+     *
+     * @param hasReleases whether allowance has returned since the last grants
+     * @param deadlockTimedOut whether the {@link DeadlockTimer} has expired
+     */
+    void clearRow(int row, boolean hasReleases, boolean deadlockTimedOut) {
         if (!boundary.isOpen(row)) {
             return;
         }
@@ -76,7 +81,7 @@ final class SignalWriter {
                 ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
                 : boundary.getBudget(row);
         long[] targets = curtailing
-                ? planner.planCurtailment(row, sum, curtailmentLimit)
+                ? planner.planCurtailment(row, sum, curtailmentLimit, deadlockTimedOut)
                 : planner.planTargets(row, sum, budget);
         if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));

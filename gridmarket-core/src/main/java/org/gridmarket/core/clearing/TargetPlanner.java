@@ -1,6 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
@@ -110,12 +111,14 @@ final class TargetPlanner {
     /**
      * Returns mandatory targets that cut the children's floors to {@code limit}: bronze first, then silver, then gold. A
      * deadlocked child can cut nothing until it gets a grant, so its siblings make room for its whole floor.
+     *
+     * @param deadlockTimedOut whether they also make room for the flow that a deadlocked child's negative capacities require
      */
-    long[] planCurtailment(int row, Curve sum, long limit) {
-        cutFloors(row, limit, false);
+    long[] planCurtailment(int row, Curve sum, long limit, boolean deadlockTimedOut) {
+        cutFloors(row, limit, child -> Long.MIN_VALUE);
         if (sum.get(Summary.DEADLOCK_COUNT) > 0) {
             long[] rankedTargets = targets.clone();
-            cutFloors(row, limit, true);
+            cutFloors(row, limit, child -> computeDeadlockedFloor(child, row, deadlockTimedOut));
             Arrays.setAll(targets, index -> Math.min(targets[index], rankedTargets[index]));
         }
         return targets;
@@ -128,18 +131,14 @@ final class TargetPlanner {
                 .sum();
     }
 
-    private void cutFloors(int row, long limit, boolean skipDeadlocked) {
+    private void cutFloors(int row, long limit, ToLongFunction<Child> getMinTarget) {
         for (int cutLevelCount = 1; cutLevelCount <= Summary.SERVICE_LEVEL_COUNT; cutLevelCount++) {
             long totalWatts = 0;
             for (int index = 0; index < children.length; index++) {
                 Child child = children[index];
-                if (skipDeadlocked && child.isDeadlocked(row) && child.hasWaitingCurtailment(row)) {
-                    upperBounds[index] = child.getSummary(row, Summary.FLOOR);
-                    targets[index] = upperBounds[index];
-                } else {
-                    upperBounds[index] = computeCurtailedFloor(child, row, cutLevelCount - 1);
-                    targets[index] = computeCurtailedFloor(child, row, cutLevelCount);
-                }
+                long minTarget = getMinTarget.applyAsLong(child);
+                upperBounds[index] = Math.max(minTarget, computeCurtailedFloor(child, row, cutLevelCount - 1));
+                targets[index] = Math.max(minTarget, computeCurtailedFloor(child, row, cutLevelCount));
                 totalWatts += targets[index];
             }
             if (totalWatts <= limit) {
@@ -147,6 +146,19 @@ final class TargetPlanner {
             }
         }
         Apportionment.interpolate(targets, upperBounds, limit);
+    }
+
+    /** Returns the flow that {@code child} may have to keep while it is deadlocked, or {@link Long#MIN_VALUE}. */
+    private static long computeDeadlockedFloor(Child child, int row, boolean timedOut) {
+        if (!child.isDeadlocked(row)) {
+            return Long.MIN_VALUE;
+        }
+        long floor = child.getSummary(row, Summary.FLOOR);
+        if (child.hasWaitingCurtailment(row)) {
+            return floor;
+        }
+        long reliefWatts = child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED_RELIEF);
+        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts) : Long.MIN_VALUE;
     }
 
     /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child gets no grant for one. */

@@ -12,6 +12,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
@@ -175,6 +176,54 @@ class NegativeCapacityTest {
         grid.getNetwork().clearFaults();
 
         assertChangesBecomeEffective(grid);
+    }
+
+    /** The substation's flow must stay at exactly 3 kW, so neither of its two opposite fills can be curtailed first. */
+    @ParameterizedTest
+    @CsvSource({"primary, BUY", "primary, SELL", "gsp, BUY", "gsp, SELL"})
+    void deratingCurtailsASiblingOfASubtreeThatCannotDrain(String nodeId, Side side) {
+        TestGrid grid = derateAboveCoveredOverload(nodeId, side, "c");
+
+        assertThat(grid.getFlowWatts("third", 1)).isEqualTo(side.getDirection().getSign() * 1000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"primary, BUY", "primary, SELL", "gsp, BUY", "gsp, SELL"})
+    void deratingKeepsGoldBesideASubtreeThatCanDrain(String nodeId, Side side) {
+        TestGrid grid = derateAboveCoveredOverload(nodeId, side, "b");
+
+        assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
+    }
+
+    /** Takes 3 kW from {@code nodeId}, which carries 4 kW of gold and the 3 kW of bronze that cover the substation's base load. */
+    private static TestGrid derateAboveCoveredOverload(String nodeId, Side side, String oppositeDeviceId) {
+        long sign = side.getDirection().getSign();
+        TestGrid grid = new GridBuilder()
+                .addNode("gsp", null, 40_000)
+                .addNode("primary", "gsp", 40_000)
+                .addNode("substation", "primary", 20_000)
+                .addNode("left", "substation", 20_000)
+                .addNode("right", "substation", 20_000)
+                .addNode("third", "primary", 20_000)
+                .addDevices("left", "a", "b")
+                .addDevices("right", "c")
+                .addDevices("third", "e")
+                .assignShards(6)
+                .build();
+        setBaseLoad(grid, "substation", -sign * 3000);
+        grid.place("a", TestOrder.of(side, 3000).withLevel(ServiceLevel.BRONZE));
+        grid.place(oppositeDeviceId, TestOrder.of(side == Side.BUY ? Side.SELL : Side.BUY, 1500));
+        grid.place("e", TestOrder.of(side, 2000).withLevel(ServiceLevel.GOLD));
+        grid.runPriceRounds();
+        grid.setLimits("substation", 0, 0);
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh(oppositeDeviceId)).isEqualTo(-sign * 1500);
+        assertThat(grid.getFlowWatts(nodeId, 1)).isEqualTo(sign * 7000);
+
+        grid.setLimits(nodeId, side == Side.BUY ? 1000 : 40_000, side == Side.BUY ? 40_000 : 1000);
+
+        assertChangesBecomeEffective(grid);
+        return grid;
     }
 
     private static void assertChangesBecomeEffective(TestGrid grid) {

@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -22,11 +21,5 @@ class FailingSeedsTest {
     @Test
     void fillBelowItsMinimumPowerKeepsItsSupplyDepth() {
         new FaultSimulation(1601, Profile.OVERLOAD).runSteps();
-    }
-
-    @Test
-    @ExpectedFailure("2,445 W stay firm, and are shown as excess, below a node that base load overloads")
-    void excessBelowAnOverloadIsCurtailed() {
-        new FaultSimulation(16_249, Profile.TIGHT).runSteps();
     }
 }
