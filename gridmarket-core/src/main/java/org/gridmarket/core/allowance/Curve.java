@@ -92,6 +92,10 @@ public final class Curve {
         if (fullySold && columns[Summary.LOWEST_FLOOR] != boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR)) {
             return true;
         }
+        if (boundary.isAncestorBinding(row)
+                && boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])) {
+            return true;
+        }
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {
             if (columns[column] != boundary.getLink().getOutgoing(row, column)) {
                 return true;

@@ -48,7 +48,7 @@ public final class Summary {
     /** The flow, at most 0, to which the subtree can curtail without cutting the opposite fills that give relief. */
     public static final int LOWEST_FLOOR = REQUIRED_RELIEF + 1;
 
-    /** The least allowance above the floor that the queue can use, or 0. Ahead of the ranked slots, only releases have one. */
+    /** The least allowance above the floor that the queue can use, or 0. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
 
     /** The part of {@link #BAND_POINTS} whose minimum powers exceed the unsold headroom, so that only relief can fill it. */

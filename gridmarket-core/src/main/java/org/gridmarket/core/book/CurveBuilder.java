@@ -229,7 +229,10 @@ final class CurveBuilder {
         slot += slot < endSlot && book.getCoveredSeconds(order, slot) < Matcher.MIN_REQUEST_SECONDS ? 1 : 0;
         endSlot -= slot < endSlot && book.getCoveredSeconds(order, endSlot - 1) < Matcher.MIN_REQUEST_SECONDS ? 1 : 0;
         long windowSeconds = orders.getDeadline(order) - book.getWindowStart(order);
-        if (slot >= endSlot || windowSeconds <= 0 || orders.isBelowMinimum(order, orders.getUsableWatts(order))) {
+        // A fill lasts at least one second.
+        long maxWatts =
+                Math.min(orders.getUsableWatts(order), Units.computePowerWatts(orders.getEnergyWh(order) + 1L, 1) - 1);
+        if (slot >= endSlot || windowSeconds <= 0 || orders.isBelowMinimum(order, maxWatts)) {
             return;
         }
         long watts = Math.min(
@@ -245,7 +248,7 @@ final class CurveBuilder {
         for (; maxCost != Integer.MAX_VALUE && slot < endSlot; slot++) {
             if (maxCost < book.workspace.topCosts[slot] && slots.get(slot)) {
                 addUnfilledOrder(order, firstSlot, slot, watts);
-                addRequest(ranker, order, slot, watts);
+                addRequest(ranker, order, slot, watts, Math.max(1, orders.getMinWatts(order)));
                 firstSlot = slot + 1;
             }
         }
@@ -257,6 +260,9 @@ final class CurveBuilder {
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
         if (orders.getMinWatts(order) > 1) {
             demand.addUnstarted(firstSlot, endSlot, watts);
+        }
+        if (firstSlot < endSlot && watts > 0) {
+            demand.addSteps(firstSlot, endSlot, Math.max(1, orders.getMinWatts(order)));
         }
     }
 
@@ -271,9 +277,14 @@ final class CurveBuilder {
         for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
             long watts = deviceRequests.addRequest(
                     book, order, slot, Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot)));
+            int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
+            if (watts < stepWatts && matcher.computeRequestedWatts(order, slot) == 0) {
+                continue;
+            }
             if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
-                addRequest(ranker, order, slot, watts);
-            } else {
+                addRequest(ranker, order, slot, watts, stepWatts);
+            } else if (watts > 0) {
+                demand.addStep(slot, stepWatts);
                 demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
                 countOversized(order, slot, watts);
             }
@@ -294,16 +305,14 @@ final class CurveBuilder {
                     book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
                 }
                 long watts = matcher.computeRequestedWatts(order, slot);
-                if (watts > 0) {
-                    demand.addStep(slot, matcher.computeStepWatts(order, slot, watts));
-                }
-                addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts));
+                int stepWatts = watts > 0 ? matcher.computeStepWatts(order, slot, watts) : 0;
+                addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts), stepWatts);
             }
         }
     }
 
     /** Adds a request in a slot that is ranked, or in which the order does not accept every rent. */
-    private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts) {
+    private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts, int stepWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
         if (rentLevel < 0 && book.slices.hasFillDemand(order, row)) {
@@ -313,6 +322,7 @@ final class CurveBuilder {
         if (watts == 0 || rentLevel < 0) {
             return;
         }
+        demand.addStep(slot, stepWatts);
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
@@ -386,7 +396,11 @@ final class CurveBuilder {
                 demand.getUnstartedWatts(slot));
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
-            curve.add(Summary.RENT_POINTS + rentLevel, computeRentPoint(slot, rentLevel, queuedWatts));
+            // The lowest point sets no rent, so it can cover a minimum power above the mean powers.
+            long startingWatts = rentLevel == 0 && !horizon.isRanked(slot) ? demand.getMinStepWatts(slot) : 0;
+            curve.add(
+                    Summary.RENT_POINTS + rentLevel,
+                    computeRentPoint(slot, rentLevel, Math.max(queuedWatts, startingWatts)));
         }
         book.queueChanges[Horizon.toDirection(row).getIndex()].setQueued(slot, queuedWatts > 0);
         if (horizon.isRanked(slot)

@@ -26,6 +26,9 @@ final class QueuedDemand {
     /** By slot, the least power on which a request can start, or 0. */
     private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
+    /** A sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
+    private final int[][] rangeStepWatts = new int[floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
+
     /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
     private final IntArrayList rankedRequests = new IntArrayList();
 
@@ -58,6 +61,20 @@ final class QueuedDemand {
             accumulateChanges(watts, slotCount);
         }
         accumulateChanges(unstartedWatts, slotCount);
+        distributeSteps(slotCount);
+    }
+
+    private void distributeSteps(int slotCount) {
+        for (int exponent = 0; exponent < rangeStepWatts.length; exponent++) {
+            int[] watts = rangeStepWatts[exponent];
+            int length = 1 << exponent;
+            for (int firstSlot = 0; firstSlot + length <= slotCount; firstSlot++) {
+                for (int slot = firstSlot; watts[firstSlot] > 0 && slot < firstSlot + length; slot++) {
+                    addStep(slot, watts[firstSlot]);
+                }
+                watts[firstSlot] = 0;
+            }
+        }
     }
 
     private static void accumulateChanges(long[] watts, int slotCount) {
@@ -94,7 +111,22 @@ final class QueuedDemand {
     }
 
     void addStep(int slot, int watts) {
-        minStepWatts[slot] = minStepWatts[slot] == 0 ? watts : Math.min(minStepWatts[slot], watts);
+        mergeStep(minStepWatts, slot, watts);
+    }
+
+    /** Adds a step to each slot of a range that is not empty, in constant time. */
+    void addSteps(int firstSlot, int endSlot, int watts) {
+        int exponent = floorLog2(endSlot - firstSlot);
+        mergeStep(rangeStepWatts[exponent], firstSlot, watts);
+        mergeStep(rangeStepWatts[exponent], endSlot - (1 << exponent), watts);
+    }
+
+    private static void mergeStep(int[] stepWatts, int index, int watts) {
+        stepWatts[index] = stepWatts[index] == 0 ? watts : Math.min(stepWatts[index], watts);
+    }
+
+    private static int floorLog2(int value) {
+        return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
     }
 
     int getMinStepWatts(int slot) {

@@ -99,9 +99,16 @@ final class Child {
         return hasPendingRelease(row) && getDemandAtRank(row, RankHistogram.RELEASE_RANK) > getTarget(row);
     }
 
-    /** Returns whether the target is below the demand at the highest rent. */
+    /** Returns whether the target is below the demand at the highest rent, or too low for the queue to start. */
     boolean hasUnmetDemand(int row) {
-        return getSummary(row, Summary.BAND_POINTS) > getTarget(row);
+        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row)) > getTarget(row);
+    }
+
+    /** Returns the floor plus the {@link Summary#MIN_STEP}, or the floor if that may exceed the capacity, which is reported as at least 0. */
+    long getStartingAllowance(int row) {
+        long floor = getSummary(row, Summary.FLOOR);
+        long watts = floor + getSummary(row, Summary.MIN_STEP);
+        return getSummary(row, Summary.CAPACITY) >= Math.max(1, watts) ? watts : floor;
     }
 
     /** Returns whether the child has been ordered to curtail, or has a curtailment that waits for a grant. */

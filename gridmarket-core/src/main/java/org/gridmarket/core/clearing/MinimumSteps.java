@@ -37,6 +37,20 @@ final class MinimumSteps {
             unusableWatts[index] = computeUnusableWatts(children[index], row, targets[index]);
             targets[index] -= unusableWatts[index];
         }
+        for (long servedWatts = 1; freeWatts > 0 && servedWatts > 0; freeWatts -= servedWatts) {
+            servedWatts = serveNextBands(children, row, targets, freeWatts);
+        }
+        // A parent hands out all its headroom, so what no queue can use stays available to new orders.
+        for (int index = 0; index < children.length; index++) {
+            long watts = Math.min(freeWatts, unusableWatts[index]);
+            targets[index] += watts;
+            freeWatts -= watts;
+        }
+    }
+
+    /** Raises each target by one band, best rank first and by at most {@code maxWatts} in total. Returns that total. */
+    private static long serveNextBands(Child[] children, int row, long[] targets, long maxWatts) {
+        long freeWatts = maxWatts;
         for (int index : listUnservedChildren(children, row, targets)) {
             Child child = children[index];
             long leastWatts = child.getSummary(row, Summary.FLOOR) + child.getSummary(row, Summary.MIN_STEP);
@@ -48,12 +62,13 @@ final class MinimumSteps {
                 targets[index] = target;
             }
         }
-        // A parent hands out all its headroom, so what no queue can use stays available to new orders.
-        for (int index = 0; index < children.length; index++) {
-            long watts = Math.min(freeWatts, unusableWatts[index]);
-            targets[index] += watts;
-            freeWatts -= watts;
-        }
+        return maxWatts - freeWatts;
+    }
+
+    /** Returns whether the child's queue can start on {@code target}, but not on the share that it holds. */
+    static boolean completesStep(Child child, int row, long target) {
+        return computeUnusableWatts(child, row, child.getTarget(row)) > 0
+                && computeUnusableWatts(child, row, target) == 0;
     }
 
     private static long computeUnusableWatts(Child child, int row, long target) {
@@ -88,7 +103,11 @@ final class MinimumSteps {
         return band < 0 ? getDemandWatts(child, row) : child.getSummary(row, Summary.BAND_POINTS + band);
     }
 
+    /** Ahead of the ranked slots, the rent points include slack even without a queue. */
     private static long getDemandWatts(Child child, int row) {
-        return child.getSummary(row, Summary.RENT_POINTS);
+        boolean hasRequests = child.getSummary(row, Summary.MIN_STEP) > 0 || child.hasQueue(row);
+        return Math.max(
+                child.getSummary(row, hasRequests ? Summary.RENT_POINTS : Summary.FLOOR),
+                child.getStartingAllowance(row));
     }
 }

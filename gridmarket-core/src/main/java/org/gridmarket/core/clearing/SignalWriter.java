@@ -80,10 +80,11 @@ final class SignalWriter {
         long budget = deadlocks.hasWaitingCurtailment(row)
                 ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
                 : boundary.getBudget(row);
+        boolean ranked = horizon.isRanked(Horizon.toSlot(row));
         long[] targets = curtailing
                 ? planner.planCurtailment(row, sum, curtailmentLimit, deadlockTimedOut)
-                : planner.planTargets(row, sum, budget);
-        if (!curtailing && !horizon.isRanked(Horizon.toSlot(row))) {
+                : planner.planTargets(row, sum, budget, ranked);
+        if (!curtailing && !ranked) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
 

@@ -39,6 +39,10 @@ final class SummaryWriter {
             excludeCutOffChildren(row, sum);
         }
         sum.applyCapacity(boundary, row);
+        long stepWatts = sum.get(Summary.MIN_STEP);
+        if (stepWatts > 0 && !boundary.isRoot()) {
+            sum.add(Summary.MIN_STEP, MinimumSteps.mergeSteps(children, row) - stepWatts);
+        }
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
                 || sums.hasPendingRelease(row)
@@ -50,8 +54,6 @@ final class SummaryWriter {
             } else {
                 TargetPlanner.collectQueues(children, row, sum);
             }
-            long stepWatts = sum.get(Summary.MIN_STEP);
-            sum.add(Summary.MIN_STEP, stepWatts == 0 ? 0 : MinimumSteps.mergeSteps(children, row) - stepWatts);
             sum.writeSummary(boundary.getLink(), row);
         }
     }

@@ -24,7 +24,7 @@ final class TargetPlanner {
     }
 
     /** Returns the targets at the point where {@code sum}, the children's summed curve, meets {@code budget}. */
-    long[] planTargets(int row, Curve sum, long budget) {
+    long[] planTargets(int row, Curve sum, long budget, boolean ranked) {
         int column = Summary.RENT_POINTS;
         while (column <= Summary.BAND_POINTS && sum.get(column) > budget) {
             column++;
@@ -38,6 +38,9 @@ final class TargetPlanner {
         }
         Apportionment.interpolate(targets, upperBounds, budget);
         if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
+            if (!ranked) {
+                new StepReservations(children, row, targets, sum.get(Summary.FLOOR)).raiseTargets();
+            }
             MinimumSteps.reassignShares(children, row, targets);
         }
         return targets;
@@ -81,14 +84,15 @@ final class TargetPlanner {
         }
     }
 
-    /** Reverts small changes to the planned targets, unless the rise clears a queue or the budget needs the fall. */
+    /** Reverts small changes to the planned targets, unless the rise starts or clears a queue, or the budget needs the fall. */
     void applyDeadband(int row, Curve sum, long budget, int deadbandPermille) {
         boolean rationing = sum.get(Summary.BAND_POINTS) > budget;
         long spareWatts = budget;
         for (int index = 0; index < children.length; index++) {
             Child child = children[index];
             if (isSmallRise(child.getTarget(row), targets[index], deadbandPermille)
-                    && child.getTarget(row) >= child.getDemandAtRank(row, rationing ? Integer.MAX_VALUE : 0)) {
+                    && child.getTarget(row) >= child.getDemandAtRank(row, rationing ? Integer.MAX_VALUE : 0)
+                    && !MinimumSteps.completesStep(child, row, targets[index])) {
                 targets[index] = child.getTarget(row);
             }
             spareWatts -= targets[index];

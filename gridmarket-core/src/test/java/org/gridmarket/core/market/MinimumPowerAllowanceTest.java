@@ -61,6 +61,111 @@ class MinimumPowerAllowanceTest {
         assertThat(grid.getFlowWatts("right", 0)).isEqualTo(MIN_WATTS - 1);
     }
 
+    /** The feeder "right" has a fill and no queue. The fixed order on "left" exceeds the supply point's limit. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 1, 6", "BUY, 5, 8", "SELL, 1, 10", "SELL, 5, 6"})
+    void headroomBelowAMinimumGoesToAnotherFeederAheadOfTheRankedSlots(Side side, int shardCount, int lastSlot) {
+        TestGrid grid = GridBuilder.describeTree(5000, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .assignShards(shardCount)
+                .build();
+        long slotCount = lastSlot - 5L;
+        grid.enrolDevice(new Device("fixed", "home-fixed", "left", DeviceKind.BATTERY, 11_000, 11_000, 11_000));
+        grid.place("c", TestOrder.of(side, 500 * slotCount).withPower(1000).withSlots(6, lastSlot));
+        grid.place(
+                "fixed", TestOrder.of(side, 5500 * slotCount).withPower(11_000).withSlots(6, lastSlot));
+        grid.runPriceRounds();
+
+        grid.place("e", TestOrder.of(side, 2000 * slotCount).withPower(4000).withSlots(6, lastSlot));
+        grid.runTicks(60);
+
+        // The deadband may leave 200 W of each slot unassigned.
+        assertThat(Math.abs(grid.sumEnergyWh("e"))).isBetween(1900 * slotCount, 2000 * slotCount);
+        grid.finishAudit();
+    }
+
+    /** Each of the eight idle feeders holds 2.5 kW, and the order's mean power is 3.5 kW. */
+    @ParameterizedTest
+    @CsvSource({"BUY, GOLD, 1", "BUY, BRONZE, 3", "SELL, GOLD, 3", "SELL, BRONZE, 1"})
+    void orderWithAMeanPowerBelowItsMinimumFillsOnAnIdleNetwork(Side side, ServiceLevel level, int shardCount) {
+        TestGrid grid = createEightFeeders(shardCount);
+
+        grid.place("fixed", TestOrder.of(side, 7000).withSlots(4, 7).withLevel(level));
+        grid.runTicks(60);
+
+        assertThat(Math.abs(grid.sumEnergyWh("fixed"))).isEqualTo(7000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, north-1, 1", "BUY, south-1, 3", "SELL, north-1, 3", "SELL, south-1, 1"})
+    void goldWithAMeanPowerBelowItsMinimumIsServedBeforeBronze(Side side, String bronzeId, int shardCount) {
+        TestGrid grid = createEightFeeders(shardCount);
+
+        grid.place("fixed", TestOrder.of(side, 7000).withSlots(4, 7).withLevel(ServiceLevel.GOLD));
+        grid.place(
+                bronzeId,
+                TestOrder.of(side, 44_000).withPower(22_000).withSlots(4, 7).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(60);
+        grid.advanceThroughGates(8);
+
+        assertThat(Math.abs(grid.sumEnergyWh("fixed"))).isEqualTo(7000);
+        assertThat(Math.abs(grid.sumEnergyWh(bronzeId))).isEqualTo(33_000);
+        grid.finishAudit();
+    }
+
+    /** Returns two substations below a limit of 20 kW. Each feeder has a device of its name, and "north-0" also "fixed", of 7 kW. */
+    private static TestGrid createEightFeeders(int shardCount) {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, 20_000);
+        for (String id : List.of("north", "south")) {
+            builder.addNode(id, "gsp", 100_000);
+            for (int index = 0; index < 4; index++) {
+                builder.addNode(id + "-" + index, id, 100_000).addDevices(id + "-" + index, id + "-" + index);
+            }
+        }
+        TestGrid grid = builder.useDefaultPolicy()
+                .set(Parameter.ADVANCE_SHARE_GAIN, 0)
+                .assignShards(shardCount)
+                .build();
+        grid.enrolDevice(new Device("fixed", "home-fixed", "north-0", DeviceKind.BATTERY, 7000, 7000, 7000));
+        return grid;
+    }
+
+    /** The unserved gold on "right" is 100 W, which is within the deadband. */
+    @Test
+    void unusableShareReachesEveryRankOfAnotherFeeder() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 3900, 100_000).build();
+        grid.place("c", buy(2000).withPower(4000).withSlots(6, 6).withLevel(ServiceLevel.GOLD));
+        grid.runTicks(60);
+        grid.enrolDevice(new Device("fixed", "home-fixed", "left", DeviceKind.BATTERY, 11_000, 11_000, 11_000));
+        grid.place("fixed", buy(5500).withPower(11_000).withSlots(6, 6).withLevel(ServiceLevel.GOLD));
+        grid.place("d", buy(3500).withSlots(6, 6).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(60);
+
+        grid.setLimits("substation", 7000, 7000);
+        grid.runTicks(60);
+
+        assertThat(grid.getFlowWatts("right", 6)).isEqualTo(7000);
+    }
+
+    /** The share of "left" must rise by 100 W, which is within the deadband. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 1", "SELL, 4"})
+    void deadbandDoesNotKeepAShareBelowTheMinimum(Side side, int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 3900, 100_000)
+                .assignShards(shardCount)
+                .build();
+        grid.setLimits("right", 0, 0);
+        grid.enrolDevice(new Device("fixed", "home-fixed", "left", DeviceKind.BATTERY, 7000, 7000, 4000));
+        grid.place("fixed", TestOrder.of(side, 3500).withPower(7000).withSlots(6, 6));
+        grid.runTicks(60);
+
+        grid.setLimits("substation", 4000, 4000);
+        grid.runTicks(60);
+
+        assertThat(Math.abs(grid.getFlowWatts("substation", 6))).isEqualTo(4000);
+    }
+
     /** The derating alone would leave the vehicle 1 kW, on which "c" relies. */
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
