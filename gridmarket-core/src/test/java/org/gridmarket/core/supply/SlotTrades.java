@@ -2,6 +2,7 @@ package org.gridmarket.core.supply;
 
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.EventType;
@@ -176,14 +178,17 @@ final class SlotTrades {
 
     /** Other fills can have the relief's price too, so any subset of {@code fills} with {@code trade} counts. */
     private static boolean canNetToZero(Trade trade, List<Trade> fills) {
-        Set<Long> sumsWh = new HashSet<>(Set.of(trade.change.energyWh()));
+        // Bit i is set if a subset sums to minSumWh + i. Omitting a sale raises the sum as including a purchase does.
+        BigInteger sums = BigInteger.ONE;
+        long minSumWh = trade.change.energyWh();
         for (Trade fill : fills) {
             if (!fill.equals(trade)) {
-                sumsWh.addAll(sumsWh.stream()
-                        .map(sumWh -> sumWh + fill.change.energyWh())
-                        .toList());
+                minSumWh += Math.min(0, fill.change.energyWh());
+                sums = sums.or(sums.shiftLeft(Math.toIntExact(Math.abs(fill.change.energyWh()))));
             }
         }
-        return sumsWh.stream().anyMatch(sumWh -> Math.abs(sumWh) <= fills.size());
+        return LongStream.rangeClosed(Math.max(0, -fills.size() - minSumWh), fills.size() - minSumWh)
+                .mapToInt(Math::toIntExact)
+                .anyMatch(sums::testBit);
     }
 }
