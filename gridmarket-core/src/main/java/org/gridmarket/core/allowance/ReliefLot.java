@@ -16,32 +16,48 @@ import org.gridmarket.core.state.Codec;
  * @param saleSecond the second from which the sellers deliver, as a mean weighted by power, or {@link #NO_SALE}. A buyer that
  *     starts later still has to fund their premium. Before the sale it is the offers' trading second, less a margin for each link
  *     between shards that the lot has passed.
+ * @param bidLimits in a request, the bounds of the bids that it reserves
  */
 public record ReliefLot(
-        long rowId, int cost, int energyPrice, long watts, int priority, int minWatts, long saleSecond) {
+        long rowId,
+        int cost,
+        int energyPrice,
+        long watts,
+        int priority,
+        int minWatts,
+        long saleSecond,
+        BidLimits bidLimits) {
+    /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
+    public static final int MIN_WATTS = 100;
+
     public static final long NO_SALE = Limits.MAX_TIME_MILLIS / 1000;
 
     private static final ReliefLot BLANK = new ReliefLot(0, 0, 0, 0);
 
     public ReliefLot(long rowId, int cost, int energyPrice, long watts) {
-        this(rowId, cost, energyPrice, watts, 0, 0, NO_SALE);
+        this(rowId, cost, energyPrice, watts, 0, 0, NO_SALE, BidLimits.NONE);
     }
 
     public ReliefLot withWatts(long newWatts) {
-        return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts, saleSecond);
+        return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts, saleSecond, bidLimits);
     }
 
     public ReliefLot withCost(int newCost) {
-        return new ReliefLot(rowId, newCost, energyPrice, watts, priority, minWatts, saleSecond);
+        return new ReliefLot(rowId, newCost, energyPrice, watts, priority, minWatts, saleSecond, bidLimits);
     }
 
     public ReliefLot withSaleSecond(long newSaleSecond) {
-        return new ReliefLot(rowId, cost, energyPrice, watts, priority, minWatts, newSaleSecond);
+        return new ReliefLot(rowId, cost, energyPrice, watts, priority, minWatts, newSaleSecond, bidLimits);
+    }
+
+    public ReliefLot withBidLimits(BidLimits newBidLimits) {
+        return new ReliefLot(rowId, cost, energyPrice, watts, priority, minWatts, saleSecond, newBidLimits);
     }
 
     /** Returns one order's part of this lot. */
     public ReliefLot createPart(int limitCost, long partWatts, int partPriority, int partMinWatts) {
-        return new ReliefLot(rowId, limitCost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond);
+        return new ReliefLot(
+                rowId, limitCost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond, BidLimits.NONE);
     }
 
     /** Returns the total power of {@code rowId} in {@code lots}. */
@@ -98,6 +114,7 @@ public record ReliefLot(
                         codec.transfer(lot.watts),
                         codec.getVersion() > 2 ? codec.transfer(lot.priority) : 0,
                         codec.getVersion() > 2 ? codec.transfer(lot.minWatts) : 0,
-                        codec.getVersion() > 2 ? codec.transfer(lot.saleSecond) : NO_SALE));
+                        codec.getVersion() > 2 ? codec.transfer(lot.saleSecond) : NO_SALE,
+                        codec.getVersion() > 2 ? lot.bidLimits.transfer(codec) : BidLimits.NONE));
     }
 }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.config.Parameter;
@@ -30,6 +31,9 @@ final class ReliefQuoter {
     /** The budget units for an order's schedule, home and rank. Each slot of its window costs one more. */
     private static final int LOADED_ORDER_COST = 16;
 
+    private static final int OVERSIZED = 0;
+    private static final int UNSTARTED = 1;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -39,11 +43,8 @@ final class ReliefQuoter {
     /** By row, the demand above the feeder's own limit. */
     private final Table excessWatts;
 
-    /** The rows that would have no such excess without the {@linkplain #isOversized oversized} orders. */
-    private final BitSet oversizedRows = new BitSet();
-
-    /** The same for the {@linkplain #isUnstarted unstarted} orders. */
-    private final BitSet unstartedRows = new BitSet();
+    /** By row, the demand of the {@linkplain #isOversized oversized} and of the {@linkplain #isUnstarted unstarted} orders. */
+    private final Table demandWatts;
 
     // The inputs and the result of the last scan.
     private final BitSet congestedRows = new BitSet();
@@ -65,16 +66,25 @@ final class ReliefQuoter {
         boundary = book.boundary;
         timer = new ScanTimer(horizon.getClock(), book.workspace.reliefBudget);
         excessWatts = new Table(horizon.getRowCount(), 1);
+        demandWatts = new Table(horizon.getRowCount(), 2);
     }
 
     long getExcessWatts(int row) {
         return excessWatts.get(row, 0);
     }
 
+    BidLimits getBidLimits(int row) {
+        return BidLimits.of(
+                getUnsoldWatts(row),
+                getExcessWatts(row),
+                demandWatts.get(row, OVERSIZED),
+                demandWatts.get(row, UNSTARTED));
+    }
+
     /** Sets the excess, to which oversized orders contribute {@code oversizedWatts}, and unstarted ones {@code unstartedWatts}. */
     void setExcessWatts(int row, long watts, long oversizedWatts, long unstartedWatts) {
-        unstartedRows.set(row, watts > 0 && watts <= unstartedWatts);
-        oversizedRows.set(row, watts > 0 && watts <= oversizedWatts);
+        demandWatts.set(row, OVERSIZED, IntegerMath.saturate(oversizedWatts));
+        demandWatts.set(row, UNSTARTED, IntegerMath.saturate(unstartedWatts));
         setExcessWatts(row, watts);
     }
 
@@ -115,10 +125,11 @@ final class ReliefQuoter {
     /** Notes that the boundary of {@code row} changed. */
     void updateCongestion(int row) {
         boolean congested = getExcessWatts(row) > 0 || boundary.isAncestorBinding(row);
-        boolean unrationed =
-                congested && (getExcessWatts(row) == 0 || oversizedRows.get(row)) && !boundary.isAncestorRationing(row);
+        boolean unrationed = congested
+                && getExcessWatts(row) <= demandWatts.get(row, OVERSIZED)
+                && !boundary.isAncestorRationing(row);
         boolean unrationedStarted = congested
-                && (getExcessWatts(row) == 0 || unstartedRows.get(row))
+                && getExcessWatts(row) <= demandWatts.get(row, UNSTARTED)
                 && !boundary.isAncestorRationingStarted(row);
         if (congested != congestedRows.get(row)
                 || unrationed != unrationedRows.get(row)
@@ -351,10 +362,9 @@ final class ReliefQuoter {
 
     void closeSlot() {
         excessWatts.shiftRows(Horizon.ROWS_PER_SLOT);
+        demandWatts.shiftRows(Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(congestedRows, Horizon.ROWS_PER_SLOT);
-        Bits.shiftDown(oversizedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(unrationedRows, Horizon.ROWS_PER_SLOT);
-        Bits.shiftDown(unstartedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(unrationedStartedRows, Horizon.ROWS_PER_SLOT);
     }
 
@@ -365,9 +375,8 @@ final class ReliefQuoter {
         offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
         quotes = ReliefQuote.transferQuotes(codec, quotes);
         if (codec.getVersion() > 2) {
-            codec.transferBits(oversizedRows);
+            demandWatts.transfer(codec);
             codec.transferBits(unrationedRows);
-            codec.transferBits(unstartedRows);
             codec.transferBits(unrationedStartedRows);
             incomplete = codec.transfer(incomplete);
         }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
@@ -93,6 +94,11 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     @Override
+    public BidLimits getBidLimits(int row) {
+        return quoter.getBidLimits(row);
+    }
+
+    @Override
     public void startStep(ReliefCall request) {}
 
     @Override
@@ -161,6 +167,7 @@ final class ReliefTrader implements ReliefExecutor {
         private final List<ReliefLot> lots;
         private final BitSet rows;
         private final long[] remainingWatts;
+        private final BidLimits[] remainingLimits;
 
         Execution(ReliefCall request) {
             this.request = request;
@@ -175,6 +182,9 @@ final class ReliefTrader implements ReliefExecutor {
                             .toList();
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();
+            remainingLimits = lots.stream()
+                    .map(lot -> !selling && request.step().isReserving() ? lot.bidLimits() : BidLimits.NONE)
+                    .toArray(BidLimits[]::new);
         }
 
         private long getSaleSecond(ReliefLot lot) {
@@ -319,9 +329,11 @@ final class ReliefTrader implements ReliefExecutor {
                     continue;
                 }
                 int minWatts = matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row));
+                watts = Math.min(watts, remainingLimits[index].getMaxWatts(minWatts));
                 if (watts >= minWatts
                         && (selling || trading || computeBuyerCost(order, lot) == computeFundingCost(lot))) {
                     remainingWatts[index] -= listsCandidates ? 0 : watts;
+                    remainingLimits[index] = remainingLimits[index].subtractBid(minWatts, watts);
                     remainingWh -= quoter.computeAddedWh(row, watts);
                     freeFillCount--;
                     if (trading) {

@@ -9,6 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.ReliefCall;
@@ -205,6 +206,15 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
+    public BidLimits getBidLimits(int row) {
+        return BidLimits.of(
+                boundary.getMaxFlow(row) - sums.get(row, Summary.FLOOR),
+                getExcessWatts(row),
+                sums.get(row, Summary.OVERSIZED),
+                sums.get(row, Summary.UNSTARTED));
+    }
+
+    @Override
     public void startStep(ReliefCall request) {
         for (ReliefLot lot : request.lots()) {
             if (!lockedRowIds.contains(lot.rowId())) {
@@ -276,9 +286,11 @@ final class ReliefRouter implements ReliefExecutor {
             ReliefShare.selectShares(request, lot.withWatts(maxWatts), shares)
                     .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
         }
+        Map<Child, BidLimits> limitsByChild =
+                step == ReliefStep.LOCK_BID ? ReliefShare.divideLimits(lot.bidLimits(), shares) : Map.of();
         wattsByChild.forEach((child, watts) -> lotsByChildId
                 .computeIfAbsent(child.getLink().getPeerId(), id -> new ArrayList<>())
-                .add(lot.withWatts(watts)));
+                .add(lot.withWatts(watts).withBidLimits(limitsByChild.getOrDefault(child, lot.bidLimits()))));
         if (step.isTrading()) {
             clearing.getEscrow().grantWatts(step == ReliefStep.SELL ? Horizon.toOppositeRow(row) : row, wattsByChild);
         }
@@ -316,21 +328,22 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step.isSellerStep());
+            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step);
             case CLOSE -> List.of();
         };
     }
 
     /** The other side may rely on a reservation, so a child keeps its shares even if it has become unreachable. */
-    private List<ReliefShare> listReservedShares(ReliefLot lot, boolean selling) {
-        return ReliefShare.sortAllShares(participantsById.values().stream()
-                .flatMap(participant -> participant.streamReservedShares(lot, selling)));
+    private List<ReliefShare> listReservedShares(ReliefLot lot, ReliefStep step) {
+        List<ReliefShare> shares = ReliefShare.sortAllShares(participantsById.values().stream()
+                .flatMap(participant -> participant.streamReservedShares(lot, step.isSellerStep())));
+        return step.isReserving() && !step.isSellerStep() ? ReliefShare.limitBids(lot, shares) : shares;
     }
 
     /** Returns the best of the children's reservations that together fit {@code lot}. */
     private Stream<ReliefLot> mergeReservations(ReliefCall request, ReliefLot lot) {
         int row = horizon.findTradingRow(lot.rowId());
-        List<ReliefShare> shares = listReservedShares(lot, request.step().isSellerStep());
+        List<ReliefShare> shares = listReservedShares(lot, request.step());
         long maxWatts = row < 0 ? 0 : computeMaxWatts(request, lot, row);
         return ReliefShare.selectShares(request, lot.withWatts(maxWatts), shares).stream()
                 .map(share -> share.toPart(lot));

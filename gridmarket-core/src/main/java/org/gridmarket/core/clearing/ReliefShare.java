@@ -2,9 +2,12 @@ package org.gridmarket.core.clearing;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefSelection;
@@ -53,6 +56,35 @@ record ReliefShare(Child child, long maxWatts, long priority, int minWatts, int 
             }
         }
         return allocatedShares;
+    }
+
+    /** Returns what the {@link BidLimits} of {@code lot} leave of the sorted {@code bids}. */
+    static List<ReliefShare> limitBids(ReliefLot lot, List<ReliefShare> bids) {
+        List<ReliefShare> limitedBids = new ArrayList<>();
+        BidLimits limits = lot.bidLimits();
+        for (ReliefShare bid : bids) {
+            long watts = Math.min(Math.min(bid.maxWatts, lot.watts()), limits.getMaxWatts(bid.minWatts));
+            if (watts >= bid.minWatts && bid.limitCost >= lot.cost()) {
+                limits = limits.subtractBid(bid.minWatts, watts);
+                limitedBids.add(bid.withWatts(watts));
+            }
+        }
+        return limitedBids;
+    }
+
+    /** Returns, by child, what the {@code bids} of the other children leave of {@code limits}. */
+    static Map<Child, BidLimits> divideLimits(BidLimits limits, List<ReliefShare> bids) {
+        BidLimits unusedLimits = limits;
+        for (ReliefShare bid : bids) {
+            unusedLimits = unusedLimits.subtractBid(bid.minWatts, bid.maxWatts);
+        }
+        Map<Child, BidLimits> limitsByChild = new HashMap<>();
+        for (ReliefShare bid : bids) {
+            limitsByChild.put(
+                    bid.child,
+                    limitsByChild.getOrDefault(bid.child, unusedLimits).subtractBid(bid.minWatts, -bid.maxWatts));
+        }
+        return limitsByChild;
     }
 
     /** Returns the non-empty shares of reachable children, highest priority first. */

@@ -3,6 +3,7 @@ package org.gridmarket.core.relief;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.state.Codec;
@@ -42,7 +43,7 @@ final class DemandShift {
                 .map(lot -> {
                     long demandWatts = ReliefLot.findWatts(demandLots, lot.rowId());
                     return lot.cost() < maxCost && lot.watts() < demandWatts
-                            ? lot.withCost(maxCost).withWatts(demandWatts)
+                            ? lot.withCost(maxCost).withWatts(demandWatts).withBidLimits(BidLimits.NONE)
                             : lot;
                 })
                 .toList();

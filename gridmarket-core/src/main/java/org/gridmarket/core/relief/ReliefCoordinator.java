@@ -29,9 +29,6 @@ import org.gridmarket.core.time.ShardClock;
  * outcome without a timeout.
  */
 public final class ReliefCoordinator {
-    /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
-    private static final int MIN_LOT_WATTS = 100;
-
     private static final int MAX_ROUNDS_PER_TICK = 16;
     private static final int MIN_RETRY_DELAY_MILLIS = 500;
     private static final int MAX_RETRY_DELAY_MILLIS = 64_000;
@@ -193,6 +190,10 @@ public final class ReliefCoordinator {
                 }
             }
         }
+        for (ReliefLot lot : lots) {
+            hash = Hashing.combine(hash, Long.highestOneBit(lot.bidLimits().fittingWatts()));
+            hash = Hashing.combine(hash, Long.highestOneBit(lot.bidLimits().startedWatts()));
+        }
         return hash;
     }
 
@@ -213,8 +214,9 @@ public final class ReliefCoordinator {
                 long excessWatts = executor.getExcessWatts(row);
                 if (excessWatts > 0
                         && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
-                    long watts = Math.max(MIN_LOT_WATTS, excessWatts);
-                    lots.add(new ReliefLot(quote.rowId(), quote.bidCost(), boundary.getEnergyPrice(row), watts));
+                    long watts = Math.max(ReliefLot.MIN_WATTS, excessWatts);
+                    lots.add(new ReliefLot(quote.rowId(), quote.bidCost(), boundary.getEnergyPrice(row), watts)
+                            .withBidLimits(executor.getBidLimits(row)));
                 }
             }
         }
@@ -251,7 +253,7 @@ public final class ReliefCoordinator {
 
     private long getSpareWatts(int row) {
         long watts = (long) boundary.getCapacity().getWatts(row) - allocator.getPosition(row);
-        return watts < MIN_LOT_WATTS ? 0 : watts;
+        return watts < ReliefLot.MIN_WATTS ? 0 : watts;
     }
 
     private void continueOwnRound(List<ReliefLot> executedLots) {

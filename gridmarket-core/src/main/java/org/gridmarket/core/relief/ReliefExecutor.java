@@ -1,6 +1,7 @@
 package org.gridmarket.core.relief;
 
 import java.util.List;
+import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
@@ -22,6 +23,8 @@ public interface ReliefExecutor {
 
     /** Returns the sold and queued power of {@code row} above the market's own limit. The limit binds if it is positive. */
     long getExcessWatts(int row);
+
+    BidLimits getBidLimits(int row);
 
     void startStep(ReliefCall request);
 

@@ -7,8 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -16,7 +16,6 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,11 +102,37 @@ class OversizedOrderTest {
         assertThat(grid.sumEnergyWh("flexible")).isEqualTo(side.getDirection().getSign() * 3500L);
     }
 
-    @Test
-    @ExpectedFailure("an order bids its whole shortfall while an unstarted order's feeder holds a share")
-    void orderBuysOnlyItsExcessBesideOneThatIsAboutToBeOversized() {
-        assertThat(tradeBesideFixedOrder(Side.BUY, 250, 9000).sumEnergyWh("seller"))
-                .isEqualTo(-500);
+    @ParameterizedTest
+    @CsvSource({"BUY, 0", "BUY, 250", "SELL, 250"})
+    void orderBuysOnlyItsExcessBesideOneThatIsAboutToBeOversized(Side side, int delayMillis) {
+        assertThat(tradeBesideFixedOrder(side, delayMillis, 9000).sumEnergyWh("seller"))
+                .isEqualTo(side.getDirection().getSign() * -500L);
+    }
+
+    /** Holdback leaves 1.2 kW unsold, so "first" and "second" get nothing before the gate. The excess is 3 kW. */
+    @ParameterizedTest
+    @CsvSource({
+        "left, left, 0",
+        "left, left, 500",
+        "substation, left, 0",
+        "substation, right, 0",
+        "substation, right, 500",
+        "gsp, right, 500"
+    })
+    void ordersTogetherBuyOnlyTheirExcessBesideAnOversizedOne(String bindingId, String feederId, int minWatts) {
+        TestGrid grid = createTree(bindingId, 22_000);
+        grid.enrolDevice(new Device("first", "first", "left", DeviceKind.BATTERY, 2000, 2000, minWatts));
+        grid.enrolDevice(new Device("second", "second", feederId, DeviceKind.BATTERY, 2000, 2000, minWatts));
+        placeOrder(grid, "a", createOrder(Side.BUY, 7000));
+        placeOrder(grid, "fixed", createOrder(Side.BUY, 22_000));
+        placeOrder(grid, "first", createOrder(Side.BUY, 2000));
+        placeOrder(grid, "second", createOrder(Side.BUY, 2000));
+
+        placeOrder(grid, "b", createOrder(Side.SELL, 7000).withLimitPrice(ENERGY_PRICE + RENT));
+        grid.advanceThroughGates(SLOT);
+
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(-1500);
+        assertThat(Stream.of("a", "first", "second").map(grid::sumEnergyWh)).containsExactly(3500L, 1000L, 1000L);
     }
 
     private TestGrid tradeBesideFixedOrder(Side side, int delayMillis, int flexibleWatts) {
