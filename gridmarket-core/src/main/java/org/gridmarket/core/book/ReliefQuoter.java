@@ -309,8 +309,12 @@ final class ReliefQuoter {
     }
 
     long computeAddedWh(int row, long watts) {
-        return Units.computeEnergyWh(getHeldWatts(row) + watts, getRemainingSeconds(row))
-                - Units.computeEnergyWh(getHeldWatts(row), getRemainingSeconds(row));
+        return computeAddedWh(getHeldWatts(row), watts, getRemainingSeconds(row));
+    }
+
+    /** A fill rounds only its total, so {@code addedWatts} can give 1 Wh more than it would alone. */
+    private static long computeAddedWh(long heldWatts, long addedWatts, long seconds) {
+        return Units.computeEnergyWh(heldWatts + addedWatts, seconds) - Units.computeEnergyWh(heldWatts, seconds);
     }
 
     /** Returns the order's energy that must come from congested rows or {@code reliefRows}. The rest needs no rent. */
@@ -323,10 +327,12 @@ final class ReliefQuoter {
                     && boundary.isOpen(row)
                     && getEnergyCost(row) <= orders.getMaxCost(order)) {
                 long freeWatts = Math.max(0, boundary.getOwnLimit(row) - book.positions.getFloor(row));
-                long seconds = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot))
-                        - Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
-                neededWh -=
-                        Units.computeEnergyWh(Math.min(freeWatts, matcher.computeRequestedWatts(order, slot)), seconds);
+                long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
+                long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
+                neededWh -= computeAddedWh(
+                        book.workspace.schedule.getPeakWatts(start, end),
+                        Math.min(freeWatts, matcher.computeRequestedWatts(order, slot)),
+                        end - start);
             }
         }
         return neededWh;
