@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,8 @@ import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.FillKind;
@@ -38,20 +41,25 @@ class ReliefFundingPropertiesTest {
 
     @Test
     void networkRentIsNeverNegative() {
-        checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 150));
+        checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 150), false);
+    }
+
+    @Test
+    void operatorChangesLeaveNoPremiumUnpaidAndNoLock() {
+        checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 30), true);
     }
 
     /** In this seed, a lock step is still running when its round becomes overdue. */
     @Test
     void overdueLockStepKeepsItsRecalledAllowance() {
-        checkSeeds(1664, 1);
+        checkSeeds(1664, 1, false);
     }
 
-    private static void checkSeeds(long firstSeed, long seedCount) {
+    private static void checkSeeds(long firstSeed, long seedCount, boolean hasOperatorChanges) {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            TestGrid grid = new Simulation(seed).runTicks();
+            TestGrid grid = new Simulation(seed).runTicks(hasOperatorChanges);
             long fillCount = countPremiumFills(grid);
             long rent = sumNetworkRent(grid);
             // Each fill rounds to whole Wh.
@@ -153,19 +161,72 @@ class ReliefFundingPropertiesTest {
             return lost ? List.of() : List.of(choices.drawInt(0, maxDelayMillis));
         }
 
-        TestGrid runTicks() {
+        TestGrid runTicks(boolean hasOperatorChanges) {
             for (int tick = 0; tick < TICK_COUNT; tick++) {
                 if (choices.drawChance(50)) {
                     executeCommand();
                 }
                 injectFault(tick);
+                if (hasOperatorChanges) {
+                    applyOperatorChange(tick);
+                }
                 grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
                 grid.runTicks(1);
             }
             grid.getNetwork().clearFaults();
             grid.runTicks(SETTLING_TICK_COUNT);
+            if (hasOperatorChanges) {
+                grid.listDeviceIds().forEach(this::removeDeviceWithRetries);
+            }
             grid.finishAudit();
             return grid;
+        }
+
+        /** A deferred removal is dropped. */
+        private void applyOperatorChange(int tick) {
+            Device device =
+                    grid.getDevice(choices.chooseElement(grid.listDeviceIds())).device();
+            switch (choices.drawInt(0, 19)) {
+                case 0, 1 -> grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
+                case 2, 3 -> changeParameter();
+                case 4 -> {
+                    if (choices.drawChance(15)) {
+                        addFeeder("feeder-" + tick);
+                    }
+                }
+                default -> grid.enrolDevice(device);
+            }
+        }
+
+        /** Rent in the quotes would hide an unpaid premium. */
+        private void changeParameter() {
+            Parameter parameter = choices.chooseElement(List.copyOf(EnumSet.complementOf(
+                    EnumSet.of(Parameter.SLOT_MINUTES, Parameter.HORIZON_HOURS, Parameter.MAX_CURVE_RENT))));
+            long value = choices.chooseInt(
+                    Math.min(1, parameter.getMaximum() - 1),
+                    parameter.getDefaultValue(),
+                    parameter.getDefaultValue(),
+                    parameter.getMaximum());
+            grid.apply(new Operation.Configure(
+                    grid.getQueries("gsp").getParameters().withValues(Map.of(parameter.getKey(), value))));
+        }
+
+        private void addFeeder(String feederId) {
+            NetworkNode node = new NetworkNode(feederId, "substation", NodeKind.FEEDER, 20_000, 20_000);
+            grid.addMarket(
+                    new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()),
+                    choices.drawInt(0, grid.getShards().size() - 1));
+            grid.apply(new Operation.AddChild("substation", feederId));
+            grid.apply(new Operation.OpenMarket(feederId));
+        }
+
+        private void removeDeviceWithRetries(String deviceId) {
+            for (int tickCount = 0; !grid.getDevice(deviceId).removed(); tickCount++) {
+                assertThat(tickCount).as("retries to remove '%s'", deviceId).isLessThan(SETTLING_TICK_COUNT);
+                grid.apply(new Operation.RemoveDevices(
+                        grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
+                grid.runTicks(1);
+            }
         }
 
         /** A deferred command is dropped. */

@@ -21,6 +21,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -284,6 +285,25 @@ class ReliefLockTest {
         assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> grid.setLimits("left", 10_000, 20_000));
     }
 
+    @ParameterizedTest
+    @CsvSource({"MAX_RELIEF_RENT, 0", "PRICE_CAP, 20000", "GATE_SECONDS, 1800", "HOLDBACK_PERMILLE, 300"})
+    void changedParameterLeavesThePremiumFunded(Parameter parameter, long value) {
+        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> setParameter(grid, parameter, value));
+    }
+
+    private static void setParameter(TestGrid grid, Parameter parameter, long value) {
+        MarketParameters parameters = grid.getQueries("left").getParameters();
+        grid.apply(new Operation.Configure(parameters.withValues(Map.of(parameter.getKey(), value))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 0", "20000, 400000"})
+    void republishedSupplyLeavesThePremiumFunded(int price, int watts) {
+        assertPremiumIsFunded(
+                ReliefLockTest::createCongestedTree,
+                grid -> grid.publishSupply("gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(price, watts)));
+    }
+
     /** The operator's client repeats a deferred removal. */
     @Test
     void removalOfALockedDeviceWaitsForItsTrade() {
@@ -347,9 +367,7 @@ class ReliefLockTest {
         assertPremiumIsFunded(
                 () -> {
                     TestGrid grid = createCongestedTree();
-                    MarketParameters parameters = grid.getQueries("left").getParameters();
-                    grid.apply(new Operation.Configure(
-                            parameters.withValues(Map.of(Parameter.MAX_RELIEF_RENT.getKey(), 2L * PREMIUM_PRICE))));
+                    setParameter(grid, Parameter.MAX_RELIEF_RENT, 2L * PREMIUM_PRICE);
                     return grid;
                 },
                 ReliefLockTest::isolateBuyerForHalfOfTheSlot);
