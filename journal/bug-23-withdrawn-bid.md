@@ -58,6 +58,10 @@ tell it that the next one will arrive. Only three accounts can pay, and each rem
 | Withhold the seller's premium | Leaves a firm sale below its limit price |
 | Reverse the sale | Curtails without a derating, and the buyer may have filled |
 
+No protocol avoids this. Take the last message that the buyer needs in order to fill, and let a partition start just before or just after it arrives.
+The seller's side sees the same in both runs. In the second, the buyer relies on the sale, so the sale must stand at the seller's limit price, and therefore also in the
+first. There the buyer cannot fill, because its side sees the same as in a third run, in which the seller never heard of the sale.
+
 For the same reason, a cut-off feeder cannot accept the cancel of a locked order: it cannot know whether the other side has filled.
 
 The rent account also pays if an operator [lowers the capacity](bug-change-during-relief.md) that the purchase needs between the two fills.

@@ -26,8 +26,18 @@
 - **Cause:** The fixed order is oversized only after the other feeder's sale has been reported, signalled and counted in a new curve. The round was faster.
 - **Fix:** `Summary.UNSTARTED` sums the demand of all orders that hold less than their minimum power. An order that can take any power bids only where a limit
   binds without that demand. This travels with the demand and the binding signal, so it depends on no timing.
-- **Test:** The last two tests of `OversizedOrderTest`. Five of their seven cases fail without the fix.
+- **Test:** `OversizedOrderTest.orderBuysNoReliefBecauseOfOneThatIsAboutToBeOversized` and `orderBuysReliefOnlyIfAFixedPowerTakesTheHeadroom`. Five of their seven cases fail without the fix.
 - **Cost:** One more column in a summary. Such an order buys relief only once the others have taken the headroom, which holdback can delay until the gate.
 - **Limit:** For a buyer that is itself unstarted, another order counts as demand while it fits, and until its feeder's next curve after that.
   Otherwise, vehicles that all have a minimum power could buy no relief before the gate.
-  If the flexible demand alone exceeds the limit, it still buys relief for the other feeder's unused share too (an expected failure in `OversizedOrderTest`).
+
+## Fifth trigger: the other orders exceed the limit too
+
+- **Found by:** An independent test of the fourth fix.
+- **Symptom:** With 9 kW in place of 7, the flexible order bought up to 5 kW of relief instead of 1 kW, and 4 kW stayed unsold.
+- **Cause:** Both earlier fixes decide only whether an order bids. Once it did, it could buy the whole excess, which includes the unstarted and the oversized demand.
+- **Fix:** While the row has unsold headroom, a lot carries `BidLimits`: the excess without the unstarted orders, and that without the oversized ones.
+  Each level applies them to its bids in rank order. A smaller lot would be simpler, but would exclude a higher rank whose minimum power exceeds it.
+- **Test:** `OversizedOrderTest.orderBuysOnlyItsExcessBesideOneThatIsAboutToBeOversized` and `ordersTogetherBuyOnlyTheirExcessBesideAnOversizedOne`.
+  All nine cases fail without the fix. On a cluster, the script that showed the bug now trades 1 kW in each of 8 trees.
+- **Cost:** Up to three more numbers in a lot. The rest of an order's relief waits until the headroom is sold.

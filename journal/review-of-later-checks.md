@@ -45,7 +45,10 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `GoldenSnapshotTest`, `ReliefLockTest`, `ClusterBackupTest`, `TokenReachTest`, `DivergedLeaderTest`, `DivergenceDetectorTest`, `MassEventTest.largeBookWithoutHeadroomCrossesInSteps` | Helpers extracted for new tests | As strict: same inputs and assertions |
 | `TestGrid`, `NodeModel`, `SimulatedCluster`, `UnreplicatedShard`, `Replay` | They record or report more | As strict: the defaults are unchanged |
 
-## Open
+## `SlotTrades`
 
-`SlotTrades.canNetToZero` searches subsets of fills, and does not end in useful time for some seeds. On `5c17b62b`, seeds 2,500 to 7,499 of
-`MoneyPropertiesTest` passed. The runs of seeds 0 to 2,499 and 7,500 to 9,999 were stopped in that method after 23 minutes, without a result.
+`canNetToZero` kept the sums of subsets in a hash set, and did not end in useful time for some seeds. With a bit set, seeds 0 to 9,999 of
+`MoneyPropertiesTest` passed. The slow seeds showed a [bug](bug-relief-for-a-rounded-wh.md).
+
+The bound after a timeout stays loose. Without it, 51 of 2,000 seeds fail. The exact price depends on which balancing rounds had reached the feeder,
+which the events do not show.
