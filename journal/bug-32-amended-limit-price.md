@@ -16,3 +16,13 @@
 - **Test:** `FirmPriceTest.tighterLimitPriceReleasesOnlyThePartOfASlotBeyondIt` and `tighterLimitPriceReleasesTheDearTrancheOfOneTrade` fail without the fix. `ReferenceFeeder`
   keeps the price of every Wh.
 - **Cost:** 16 bytes for each price of such a fill, up to 32 prices, and two more price evaluations in a trade. A fill stored by an earlier release has only its mean.
+
+## A fill under another
+
+- **Found by:** An independent check of clients' records.
+- **Symptom:** An order kept 305 Wh at £400/MWh under a limit of £300, with no release pending.
+- **Cause:** The fill had 385 Wh inside the limit, which is below the minimum power, so it was to be shortened. While that release waited for headroom,
+  the order put a cheaper fill on top. A fill under another cannot be shortened, so the plan kept its minimum power: 690 Wh.
+- **Fix:** Such a fill is released whole.
+- **Test:** `FirmPriceTest.fillUnderAnotherKeepsNoEnergyBeyondATighterLimitPrice` keeps the same 305 Wh without the fix.
+- **Cost:** The part inside the limit, less than the minimum power over one slot, is released too and queues again.

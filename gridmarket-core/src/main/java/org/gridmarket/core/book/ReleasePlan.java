@@ -30,6 +30,8 @@ final class ReleasePlan {
             long acceptableWh = schedule.getPrices().computeAcceptableWh(fill, orders.getMaxCost(order));
             if (acceptableWh < getKeptWh(fill)) {
                 keepEnergy(schedule, fill, acceptableWh, orders.getMinWatts(order), keptWatts[fill]);
+                // Under another fill, the minimum power would hold energy beyond the limit price.
+                keptWatts[fill] = getKeptWh(fill) > acceptableWh ? 0 : keptWatts[fill];
             }
             if (getReleasedWatts(schedule, fill) > 0) {
                 releasing = true;

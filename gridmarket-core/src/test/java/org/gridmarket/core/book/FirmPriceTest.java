@@ -149,6 +149,40 @@ class FirmPriceTest {
         assertThat(tight.getLastEvent("a").filledWh()).isEqualTo(4999);
     }
 
+    /** The fill's 385 Wh inside the limit are below the minimum power, and a fill under another cannot be shortened. */
+    @Test
+    void fillUnderAnotherKeepsNoEnergyBeyondATighterLimitPrice() {
+        grid.enrolDevice(new Device("ev", "home", "feeder", DeviceKind.EV, 10_000, 0, 1380));
+        grid.setLimits("feeder", 20_000, 0);
+        grid.publishSupply(
+                "feeder",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(ENERGY_PRICE, 770),
+                new Tranche(4 * ENERGY_PRICE, 100_000));
+        grid.runPriceRounds();
+        grid.place("ev", buy(2500));
+        grid.place("b", sell(2500));
+        grid.setPrice("feeder", 1, ENERGY_PRICE);
+        grid.runPriceRounds();
+        grid.amend("ev", buy(4000).withLimitPrice(3 * ENERGY_PRICE));
+        assertThat(grid.getDevice("ev").orders().get(0).schedule()).hasSize(2);
+
+        grid.cancel("b");
+        grid.runTicks(40);
+
+        assertThat(grid.listEvents("ev").stream()
+                        .flatMap(event -> event.changes().stream())
+                        .filter(change -> change.kind() == FillKind.RELEASE)
+                        .mapToLong(change -> -change.energyWh())
+                        .sum())
+                .isBetween(2500L - 385, 2500L);
+        assertThat(grid.getLastEvent("ev"))
+                .extracting(RecordedEvent::filledWh, RecordedEvent::pendingReleaseWh)
+                .containsExactly(4000L, 0L);
+        grid.finishAudit();
+    }
+
     @ParameterizedTest
     @CsvSource({"20000, REFUSED", "19998, FILLED", "11000, FILLED"})
     void fixedPowerOrderThatNamesAQuoteFillsWholeOrIsRefused(long energyWh, OrderStatus expectedStatus) {
