@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
@@ -23,6 +24,8 @@ final class Matcher {
 
     private static final long MIN_COMMAND_SPREAD = 25_000_000;
     private static final long MAX_COMMAND_SPREAD = 100_000_000;
+
+    private static final long NOT_RESERVED = -1;
 
     private record PlannedFill(int slot, long startSecond, int seconds, int watts) {}
 
@@ -52,7 +55,7 @@ final class Matcher {
     /** The most that this order can lose by comparing its slots on the slice. Above the budget, it waits for depth in all. */
     private long comparedSpread;
 
-    /** The fills that {@link #planAtQuote} has chosen for {@link #fillAtQuote}, if whole seconds decide whether the order fills. */
+    /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
 
     Matcher(Book book, Trader trader) {
@@ -91,6 +94,9 @@ final class Matcher {
 
     /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
     void fillAtQuote(int order, long quoteVersion, long advanceLimitWh) {
+        if (hasBetterPrice(order, quoteVersion)) {
+            planByTranche(order, quoteVersion, advanceLimitWh - orders.getFilledWh(order));
+        }
         if (plannedFills.isEmpty()) {
             fillSegments(order, quoteVersion, advanceLimitWh, false);
             return;
@@ -100,6 +106,30 @@ final class Matcher {
             trader.increase(order, fill.slot(), fill.startSecond(), fill.seconds(), fill.watts(), false);
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
+    }
+
+    /** Returns whether a slot of the order is cheaper than quoted, and so may have several tranches inside the quote's price. */
+    private boolean hasBetterPrice(int order, long quoteVersion) {
+        Direction direction = orders.getDirection(order);
+        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
+            int price = book.quotes.getPrice(quoteVersion, slot);
+            if (price != Boundary.NO_PRICE
+                    && book.offers.getCost(Horizon.toRow(slot, direction)) < direction.getSign() * price) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Plans the cheapest tranches. The result of {@link #planAtQuote} stays if they do not complete the order, or no edge matters. */
+    private void planByTranche(int order, long quoteVersion, long advanceWh) {
+        List<PlannedFill> checkedFills = List.copyOf(plannedFills);
+        plannedFills.clear();
+        collectSlots(order, quoteVersion, advanceWh <= 0, false);
+        if (!planFills(order, orders.getUnfilledWh(order), advanceWh, true) || !slots.hasReturnedSlot()) {
+            plannedFills.clear();
+            plannedFills.addAll(checkedFills);
+        }
     }
 
     /** Fills the order while others wait, so that it yields part slots at the gate too. */
@@ -149,20 +179,28 @@ final class Matcher {
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
 
-    /**
-     * Fills the collected segments, unless that would cross a tranche edge. It then reserves the energy before the edge, and returns
-     * the slot to the queue at the next cost. Each slot is thus filled once, with all its energy that is cheaper than the other slots'.
-     *
-     * @return the energy that is filled, waiting or reserved
-     */
+    /** Returns the energy that is filled, waiting or reserved. An order that names a quote reserves only in its plan. */
     private long servePolledSlot(int order, long advanceWh) {
-        if (slots.isEmpty() || segments.size() == 0 || evaluator.namesQuote()) {
-            return fillSlot(order, advanceWh);
+        long reservedWh = segments.size() == 0 || evaluator.namesQuote()
+                ? NOT_RESERVED
+                : reserveTranche(order, computeMaxWh(order, 0, advanceWh));
+        return reservedWh == NOT_RESERVED ? fillSlot(order, advanceWh) : reservedWh;
+    }
+
+    /**
+     * If a fill of up to {@code maxWh} would cross a tranche edge, reserves the energy before the edge, and returns the slot to the
+     * queue at the next cost. Each slot is thus filled once, with all its energy that is cheaper than the other slots'.
+     *
+     * @return the reserved energy, or {@link #NOT_RESERVED} if the collected segments are to be filled now
+     */
+    private long reserveTranche(int order, long maxWh) {
+        if (slots.isEmpty()) {
+            return NOT_RESERVED;
         }
         // The segments of one slot share its headroom, so only the first is certain.
-        long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), computeMaxWh(order, 0, advanceWh));
+        long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), maxWh);
         if (availableWh <= 0 || book.maker.isFlat(getSegmentRow(order), availableWh)) {
-            return fillSlot(order, advanceWh);
+            return NOT_RESERVED;
         }
         if (spreadBudget >= 0 && !slots.wasReturned()) {
             comparedSpread += Math.max(0, book.maker.computeSpread(getSegmentRow(order), availableWh));
@@ -179,7 +217,7 @@ final class Matcher {
         }
         long cheapWh = Math.max(minWh, costs.findTrancheEndWh(slots.getPolledReservedWh()));
         if (cheapWh >= energyWh) {
-            return fillSlot(order, advanceWh);
+            return NOT_RESERVED;
         }
         slots.returnPolledSlot(costs.computeSlippage(cheapWh, cheapWh + 1), cheapWh);
         return cheapWh;
@@ -362,21 +400,27 @@ final class Matcher {
         // Up to this power a second gives at most one Wh, so a shorter fill can deliver any remainder.
         return orders.getMinWatts(order) <= Units.SECONDS_PER_HOUR
                 ? computeFillableWh(order, advanceLimitWh - filledWh) >= unfilledWh
-                : planFills(order, unfilledWh, advanceLimitWh - filledWh);
+                : planFills(order, unfilledWh, advanceLimitWh - filledWh, false);
     }
 
     /** Plans fills in the collected slots, cheapest first, and returns whether they give exactly {@code energyWh}. */
-    private boolean planFills(int order, long energyWh, long maxAdvanceWh) {
+    private boolean planFills(int order, long energyWh, long maxAdvanceWh, boolean reservesTranches) {
         long unfilledWh = energyWh;
         long advanceWh = maxAdvanceWh;
         while (unfilledWh > 0 && !slots.isEmpty() && plannedFills.size() < book.countFreeFills(order)) {
             collectSegments(order, slots.pollCheapest());
+            if (segments.size() == 0) {
+                continue;
+            }
             boolean limited = isLimitedByAdvanceShare(order, segments.getSlot());
-            long plannedWh = segments.size() == 0
-                    ? 0
-                    : planFirstSegment(order, limited ? Math.min(advanceWh, unfilledWh) : unfilledWh);
-            unfilledWh -= plannedWh;
-            advanceWh -= limited ? plannedWh : 0;
+            advanceWh += limited ? slots.getPolledReservedWh() : 0;
+            long maxWh = Math.min(limited ? advanceWh : Long.MAX_VALUE, unfilledWh - slots.getTotalReservedWh());
+            long slotWh = reservesTranches ? reserveTranche(order, maxWh) : NOT_RESERVED;
+            if (slotWh == NOT_RESERVED) {
+                slotWh = planFirstSegment(order, maxWh);
+                unfilledWh -= slotWh;
+            }
+            advanceWh -= limited ? slotWh : 0;
         }
         return unfilledWh == 0;
     }

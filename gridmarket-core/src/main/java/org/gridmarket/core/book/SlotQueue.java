@@ -17,10 +17,12 @@ final class SlotQueue {
     private long totalReservedWh;
     private int size;
     private long polledKey;
+    private boolean hasReturnedSlot;
 
     void clear() {
         size = 0;
         totalReservedWh = 0;
+        hasReturnedSlot = false;
     }
 
     boolean isEmpty() {
@@ -70,6 +72,12 @@ final class SlotQueue {
         extraCosts[slot] = extraCost;
         reservedWh[slot] = energyWh;
         totalReservedWh += energyWh;
+        hasReturnedSlot = true;
+    }
+
+    /** Returns whether any slot has been put back since {@link #clear}. */
+    boolean hasReturnedSlot() {
+        return hasReturnedSlot;
     }
 
     private static int toSlot(long key) {

@@ -16,8 +16,10 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.view.Quote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,45 @@ class CheapestEnergyTest {
         grid.enrolDevice(new Device("ev", "home", "feeder-0", DeviceKind.EV, 7000, 0, 1380));
 
         assertThat(placeAndSumAmounts("ev", buy(3500).withSlots(1, 2))).isEqualTo(3500L * MIDDLE_PRICE);
+    }
+
+    /** The quote has the high price in slot 1. A cancel then frees {@code lowPriceWh} there, which a fixed power may be unable to use. */
+    @ParameterizedTest
+    @CsvSource({"0, 500, 500", "1380, 1000, 1000", "4000, 2000, 2000", "7000, 500, 0"})
+    void orderThatNamesAQuoteTakesOnlyTheTrancheThatHasBecomeCheaper(int minWatts, int lowPriceWh, long expectedWh) {
+        buildGrid(1, 100_000, 1);
+        publishSupply(2 * lowPriceWh);
+        grid.enrolDevice(new Device("ev", "home", "feeder-0", DeviceKind.EV, 7000, 0, minWatts));
+        grid.place("a", buy(lowPriceWh));
+        grid.runPriceRounds();
+        Quote quote = grid.getQuote("feeder-0");
+        assertThat(quote.slots().get(1).price()).isEqualTo(HIGH_PRICE);
+        grid.cancel("a");
+
+        RecordedEvent decision =
+                grid.submit("ev", Action.PLACE, TestGrid.ORDER_ID, buy(3500).withSlots(1, 2), quote.version());
+
+        assertThat(decision.filledWh()).isEqualTo(3500);
+        assertThat(decision.sumAmounts()).isEqualTo(expectedWh * LOW_PRICE + (3500 - expectedWh) * MIDDLE_PRICE);
+    }
+
+    @Test
+    void amendmentThatNamesAQuoteTakesOnlyTheTrancheThatItHasReleased() {
+        buildGrid(1, 100_000, 1);
+        publishSupply(1000);
+        grid.place("a", buy(500));
+        grid.runPriceRounds();
+        TestOrder order = buy(3500).withWindow(toSlotMillis(1) + TestGrid.MINUTE_MILLIS, toSlotMillis(3));
+
+        RecordedEvent decision = grid.submit(
+                "a",
+                Action.AMEND,
+                TestGrid.ORDER_ID,
+                order,
+                grid.getQuote("feeder-0").version());
+
+        assertThat(decision.filledWh()).isEqualTo(3500);
+        assertThat(decision.sumAmounts()).isEqualTo(3000L * MIDDLE_PRICE);
     }
 
     @ParameterizedTest
