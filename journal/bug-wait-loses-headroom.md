@@ -6,5 +6,12 @@
 - **Fix.** The feeder reserves that power until the order's next fill or its timeout.
 - **Test.** `SliceValueTest.fillThatWaitsInTheRunningSlotLosesNoHeadroomToANeighbour`, which fails without the fix.
 - **Cost.** The reserved headroom is idle for up to 3 s.
-- **Open.** During the wait, a parent can recall the unsold allowance for a higher rank on another feeder. The feeder learns of that only through
-  a target that already forbids the fill. `fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder` is an expected failure.
+
+## A higher rank on another feeder
+
+- **Cause.** A parent recalls unsold allowance, and the reservation is no sale. The feeder learned of that only through a target that already forbade the fill.
+- **Fix.** A feeder reads a signal's target before it adopts the signal. If that recalls reserved headroom, the waiting fills execute first, on the slice. To the parent
+  that equals a signal that arrived later. A signal that orders a curtailment or stops sales takes effect at once.
+- **Rejected.** Keeping the allowance above the target until the round ends would delay deratings, and could use a grant that is meant for relief.
+- **Test.** `SliceValueTest.fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder`, which was an expected failure.
+- **Cost.** Such a fill pays the slice's next tranche, inside its limit price, as after a timeout.

@@ -349,6 +349,14 @@ public final class Boundary {
         return changed;
     }
 
+    /** Returns whether {@code signal} will lower the target of {@code row} below {@code watts}, without a curtailment or a stop of sales. */
+    public boolean isRecalledBy(Update signal, int row, long watts) {
+        return link.peekIncoming(signal, row, Signal.TARGET) < Math.min(watts, getTarget(row))
+                && (link.peekIncoming(signal, row, Signal.TERMS)
+                                & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
+                        == 0;
+    }
+
     /** Receives a signal, and returns the rows that it changes. */
     public BitSet receive(Update signal) {
         BitSet changedRows = new BitSet();

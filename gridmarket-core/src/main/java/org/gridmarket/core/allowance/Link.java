@@ -473,6 +473,17 @@ public final class Link {
         }
     }
 
+    /** Returns what {@link #getIncoming} would return after {@code update}. */
+    int peekIncoming(Update update, int row, int column) {
+        int senderRow = row - horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
+        for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
+            if (update.rows[offset] == senderRow && update.version > receivedVersion) {
+                return update.rows[offset + 1 + column];
+            }
+        }
+        return getIncoming(row, column);
+    }
+
     /** Resends the slots that have entered the peer's horizon: while its clock lagged, it dropped their rows. */
     private void followPeerHorizon(long newPeerStartSecond) {
         long horizonSeconds = (long) horizon.getSlotCount() * horizon.getSlotSeconds();

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.RowMapping;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
@@ -135,6 +136,23 @@ final class DepthWait {
             watts += entry.getKey() == excludedOrder ? 0 : Math.max(0, sign * entry.getValue());
         }
         return watts;
+    }
+
+    boolean hasReservations() {
+        return !reservedWattsByOrder.isEmpty();
+    }
+
+    int[] listReservingOrders(Direction direction) {
+        return reservedWattsByOrder.entrySet().stream()
+                .filter(entry -> direction.getSign() * entry.getValue() > 0)
+                .mapToInt(entry -> entry.getKey().intValue())
+                .toArray();
+    }
+
+    void expireTimeout(int order) {
+        long nowMillis = book.horizon.getClock().getRealMillis();
+        deadlinesByOrder.computeIfPresent(
+                (long) order, (key, deadline) -> new Deadline(nowMillis, deadline.marketMillis, deadline.targetWh));
     }
 
     /** Gives the order's next wait a whole timeout. */

@@ -7,10 +7,12 @@ import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
@@ -126,6 +128,23 @@ public final class Feeder implements Allocator {
         curveTimer.request(ScanPriority.ROUTINE);
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
+    }
+
+    /**
+     * Executes the fills that wait for depth, if {@code signal} recalls the headroom that they have reserved. It must precede the
+     * signal's receipt, so that the parent sees only sales that a longer delay of the signal would have allowed.
+     */
+    public void fillBeforeRecall(Update signal) {
+        if (!book.depthWait.hasReservations() || !horizon.getClock().isCurrentQuoteValid()) {
+            return;
+        }
+        for (Direction direction : Direction.BOTH) {
+            int row = Horizon.toRow(0, direction);
+            long neededWatts = book.positions.getFloor(row) + book.depthWait.sumReservedWatts(row, OrderTable.NONE);
+            if (book.boundary.isRecalledBy(signal, row, neededWatts)) {
+                queueServer.serveReservations(direction);
+            }
+        }
     }
 
     @Override

@@ -56,6 +56,18 @@ final class QueueServer {
         }
     }
 
+    /** Fills the orders that have reserved headroom, without a further wait for depth. */
+    void serveReservations(Direction direction) {
+        for (int order : book.depthWait.listReservingOrders(direction)) {
+            if (orders.isQueued(order)) {
+                book.depthWait.expireTimeout(order);
+                trader.begin(order);
+                matcher.fill(order);
+                trader.commitAndEmitChanges(order, EventType.FILLED);
+            }
+        }
+    }
+
     void serveOrders() {
         book.slices.beginQueuePass();
         int[] openRows = book.offers.reopenImprovedRows();

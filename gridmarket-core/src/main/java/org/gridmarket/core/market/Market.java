@@ -275,6 +275,9 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
+        if (open && allocator instanceof Feeder feeder) {
+            feeder.fillBeforeRecall(update);
+        }
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(this::applyPriceChange);
         allocator.invalidateAll(changedRows);

@@ -401,17 +401,17 @@ class SliceValueTest {
     @ParameterizedTest
     @ValueSource(strings = {"left", "substation"})
     void fillThatWaitsInTheRunningSlotLosesNoHeadroomToANeighbour(String nodeId) {
-        assertWaitingFillKeepsHeadroom(nodeId, "b");
+        assertWaitingFillKeepsHeadroom(4, nodeId, "b");
     }
 
-    @Test
-    @ExpectedFailure("a parent recalls unsold allowance for a higher rank, also while a fill waits for depth")
-    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder() {
-        assertWaitingFillKeepsHeadroom("substation", "c");
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder(int shardCount) {
+        assertWaitingFillKeepsHeadroom(shardCount, "substation", "c");
     }
 
-    private void assertWaitingFillKeepsHeadroom(String nodeId, String laterDeviceId) {
-        buildSuppliedTree(4, 8000);
+    private void assertWaitingFillKeepsHeadroom(int shardCount, String nodeId, String laterDeviceId) {
+        buildSuppliedTree(shardCount, 8000);
         grid.setLimits(nodeId, 20_000, 20_000);
         grid.runPriceRounds();
         assertThat(grid.place("a", buy(3500).withSlots(0, 0)).queuedWh()).isPositive();
@@ -420,6 +420,7 @@ class SliceValueTest {
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
         assertThat(grid.sumEnergyWh(laterDeviceId)).isEqualTo(6500);
+        grid.finishAudit();
     }
 
     @Test
