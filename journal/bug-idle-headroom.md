@@ -15,7 +15,7 @@ Seeds 1 to 25,000 of each workload then had seven failures on commit `2570d65b`.
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| `STANDARD` 6001 and 6591, `MINIMUM_POWER` 11490, `TIGHT` 8031 and 14514 | None in the engine. A delivered opposite fill of the home had crossed a tranche edge. Its best price limits the order, and `ProgressChecker` took its mean price | The checker derives the two prices from the amount and the publications. `ProgressCheckerTest` has the case |
+| `STANDARD` 6001 and 6591, `MINIMUM_POWER` 11490, `TIGHT` 8031 and 14514 | None in the engine. A delivered opposite fill of the home had crossed a tranche edge. Its best price limits the order, and `ProgressChecker` took its mean price | The checker takes the better price from the feeder's curve at the trade. `ProgressCheckerTest` has the case |
 | `MINIMUM_POWER` 10367 | An order with a limit price used up its feeder's small slice after each round, so the curve never counted it. It got only a share of the spare headroom per round | An order that waits for depth requests headroom, below all ranks |
 | `STANDARD` 6429 | An idle parent did not notice that its link had timed out. Its feeder still waited for a round in a suspended slot, and queued a command that it could fill | A parent with a stale link reports at each heartbeat, which tells its children |
 

@@ -16,6 +16,10 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `PriorityBudgetTest` | Removed with its class. `SequencerTest.leavesMostOfTheCoreToALaggingFollowerWithoutDelayingTicks` covers the new mechanism | Stricter on quote age and latency. Weaker in that the new test does not check that full throughput returns after the lag, or how `ShardReplica` computes the lag |
 | `ChangeLedgerTest`, the two tests of 0.1.0 records | The records have a client id and an applied count, as 0.1.0 stored them | Weaker for loads: only a first load must be recognized, so a repeated load's rows count as an operator's. Stricter for operators: an added feeder and a batch of forecasts must stay protected |
 
+The first two rows are resolved. `FillPriceLog` records the better tranche price from the curve that the feeder holds at the trade, and none for an amount
+with a rent or a margin. An order that lost its fills before their start excuses nothing. Three cases in `ProgressCheckerTest` must not be excused, and
+the inferred prices excused all three. That class runs seed 6591 again. Its trades have shifted, so it also runs 4162, the only one of seeds 1 to 9,000 that needed the rule.
+
 ## Stricter
 
 | Check | Change | Verdict |

@@ -3,6 +3,7 @@ package org.gridmarket.core.simulation;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -366,11 +367,15 @@ final class ProgressChecker {
         expectProgress(
                 Invariant.NO_IDLE_HEADROOM,
                 headroomWatts < MIN_USABLE_WATTS + getMinWatts(device.device(), order.terms())
-                        || !canUsePower(device, order, slot)
-                        || !acceptsEnergyPrice(device.device(), order.terms(), slot),
+                        || mayWait(device, order, slot),
                 () -> computeTradeStepWatts(slot),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
+    }
+
+    /** Returns whether {@code order} may stay queued beside headroom in {@code slot}. */
+    boolean mayWait(DeviceDetail device, DeviceDetail.Order order, int slot) {
+        return !canUsePower(device, order, slot) || !acceptsEnergyPrice(device.device(), order.terms(), slot);
     }
 
     /** Returns the headroom that the markets' deadbands may leave unassigned. From the gate on there is none. */
@@ -448,35 +453,41 @@ final class ProgressChecker {
                                 && (slot > 0 || acceptsDeliveredPrices(other.device(), terms)));
     }
 
-    /** Returns whether the limit price of {@code terms} allows the price of each opposite fill that began in the running slot. */
+    /** Returns whether the limit price of {@code terms} allows the best price of each opposite fill that began in the running slot. */
     private boolean acceptsDeliveredPrices(Device device, OrderTerms terms) {
         int sign = terms.side().getDirection().getSign();
-        return grid.listEvents(device.id()).stream()
-                .flatMap(event -> event.changes().stream())
-                .filter(change -> change.kind() == FillKind.FILL && sign * change.energyWh() < 0)
-                .filter(change -> toSlot(change.startMillis()) == 0 && change.startMillis() <= grid.getMarketMillis())
-                .allMatch(change -> change.amount() >= terms.limitPrice() * change.energyWh()
-                        && streamPartPrices(change).allMatch(price -> sign * (terms.limitPrice() - price) >= 0));
+        long slotStartMillis = getSlot(RandomWorkload.ROOT_ID, 0).startMillis();
+        return listStartedFills(device).stream()
+                .filter(fill -> sign * fill.energyWh() < 0)
+                .allMatch(fill -> fill.amount() >= terms.limitPrice() * fill.energyWh()
+                        && grid.getFillPrices()
+                                .findLowestCost(device.feederId(), slotStartMillis, fill.energyWh(), fill.amount())
+                                .map(cost -> sign * terms.limitPrice() >= -cost)
+                                .orElse(true));
     }
 
-    /** Returns the prices of each two adjacent tranches between which whole Wh of {@code change} divide to exactly its amount. */
-    private IntStream streamPartPrices(RecordedEvent.Change change) {
-        IntStream.Builder prices = IntStream.builder();
-        long energyWh = Math.abs(change.energyWh());
-        long amount = Long.signum(change.energyWh()) * change.amount();
-        for (List<Tranche> tranches : grid.listPublications(
-                RandomWorkload.ROOT_ID, getSlot(RandomWorkload.ROOT_ID, 0).startMillis())) {
-            for (int index = 1; index < tranches.size(); index++) {
-                int lowPrice = tranches.get(index - 1).price();
-                int highPrice = tranches.get(index).price();
-                if (amount > energyWh * lowPrice
-                        && amount < energyWh * highPrice
-                        && (amount - energyWh * lowPrice) % (highPrice - lowPrice) == 0) {
-                    prices.add(lowPrice).add(highPrice);
+    /** Returns the fills that began in the running slot, without those of an order that lost all of them before their start. */
+    private List<RecordedEvent.Change> listStartedFills(Device device) {
+        Map<String, List<RecordedEvent.Change>> changesByOrderId = new HashMap<>();
+        for (RecordedEvent event : grid.listEvents(device.id())) {
+            List<RecordedEvent.Change> changes =
+                    changesByOrderId.computeIfAbsent(event.orderId(), id -> new ArrayList<>());
+            for (RecordedEvent.Change change : event.changes()) {
+                if (toSlot(change.startMillis()) == 0) {
+                    changes.add(change);
+                }
+                if (changes.stream()
+                                .mapToLong(part -> part.watts() * (part.endMillis() - part.startMillis()))
+                                .sum()
+                        == 0) {
+                    changes.clear();
                 }
             }
         }
-        return prices.build();
+        return changesByOrderId.values().stream()
+                .flatMap(List::stream)
+                .filter(change -> change.kind() == FillKind.FILL && change.startMillis() <= grid.getMarketMillis())
+                .toList();
     }
 
     /** Returns the merit-order price just below the root's load. At a tranche edge the quote has the price just above it. */

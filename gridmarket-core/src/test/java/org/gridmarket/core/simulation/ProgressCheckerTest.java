@@ -11,16 +11,23 @@ import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Invariant;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker waives only the progress that it can show to be impossible. Each market has a shard of its own. */
 class ProgressCheckerTest {
+    private static final long BUY_END_MILLIS = toSlotMillis(1) + 6 * TestGrid.MINUTE_MILLIS;
+    private static final TestOrder SELL = sell(100).withLimitPrice(3000);
+
     private final TestGrid grid = createGrid();
 
     @Test
@@ -49,19 +56,77 @@ class ProgressCheckerTest {
     /** The buy's mean price is 5,500, but a sale in its slot gets no more than its cheapest Wh cost. */
     @Test
     void sellMayWaitAboveTheCheapestPartOfADeliveredBuy() {
-        grid.publishSupply(
-                ROOT_ID, toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 1000), new Tranche(10_000, 400_000));
-        grid.runPriceRounds();
-        long endMillis = toSlotMillis(1) + 6 * TestGrid.MINUTE_MILLIS;
-        grid.place("north-1", buy(1000).withWindow(toSlotMillis(1), endMillis));
-        grid.runTicks(60);
-        grid.advanceThroughGates(1);
-        grid.advanceTo(endMillis);
-        grid.submit("north-1", Action.PLACE, "sell", sell(100).withLimitPrice(3000), Command.NO_QUOTE);
+        publishTranches(1000, 10_000);
+        placeBuy();
+        advancePastBuy();
+        grid.submit("north-1", Action.PLACE, "sell", SELL, Command.NO_QUOTE);
 
         new ProgressChecker(grid).awaitProgress();
 
         assertThat(grid.sumEnergyWh("north-1")).isEqualTo(1000);
+    }
+
+    /** The superseded publication gives the same amount as each of the two curves. */
+    @ParameterizedTest
+    @CsvSource({"3000, 8000", "5500, 5500"})
+    void sellMustNotWaitAtTheCheapestPartOfADeliveredBuy(int lowPrice, int highPrice) {
+        publishTranches(1000, 10_000);
+        publishTranches(lowPrice, highPrice);
+        placeBuy();
+        assertThat(grid.getLastEvent("north-1").sumAmounts()).isEqualTo(1000L * 5500);
+
+        assertQueuedSellIsReported();
+    }
+
+    @Test
+    void sellMustNotWaitForABuyThatWasCancelledBeforeItsStart() {
+        publishTranches(1000, 10_000);
+        placeBuy();
+        grid.cancel("north-1");
+        grid.runTicks(60);
+
+        assertQueuedSellIsReported();
+    }
+
+    /** These seeds have failed with the mean price of a delivered fill. A change of the rules can shift their trades. */
+    @ParameterizedTest
+    @ValueSource(longs = {4162, 6591})
+    void headroomIsUsed(long seed) {
+        new FaultSimulation(seed).runSteps();
+    }
+
+    /** The engine fills such a sell, so the checker is given a queued one, as after an engine's fault. */
+    private void assertQueuedSellIsReported() {
+        advancePastBuy();
+        DeviceDetail.Order order = new DeviceDetail.Order("sell", SELL.toTerms(), OrderStatus.QUEUED, 0, List.of());
+
+        assertThat(new ProgressChecker(grid).mayWait(grid.getDevice("north-1"), order, 0))
+                .isFalse();
+        assertThat(grid.submit("north-1", Action.PLACE, "sell", SELL, Command.NO_QUOTE)
+                        .status())
+                .isEqualTo(OrderStatus.FILLED);
+    }
+
+    private void publishTranches(int lowPrice, int highPrice) {
+        grid.publishSupply(
+                ROOT_ID,
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(lowPrice, 4000),
+                new Tranche(highPrice, 400_000));
+        grid.runPriceRounds();
+    }
+
+    private void placeBuy() {
+        grid.place("north-1", buy(1000).withWindow(toSlotMillis(1), BUY_END_MILLIS));
+        grid.runTicks(60);
+    }
+
+    /** The sell's limit price then accepts the energy price. */
+    private void advancePastBuy() {
+        grid.setPrice(ROOT_ID, 1, 10_000);
+        grid.advanceThroughGates(1);
+        grid.advanceTo(BUY_END_MILLIS);
     }
 
     private void derateFeeder(String feederId, int slot) {
