@@ -17,6 +17,7 @@ public final class DeviceViewCodec {
                 .setLastEventSequence(detail.lastEventSequence())
                 .setLastPosition(detail.lastPosition())
                 .addAllOrders(Lists.map(detail.orders(), DeviceViewCodec::encodeOrder))
+                .addAllTrimmedFills(Lists.map(detail.trimmedFills(), DeviceViewCodec::encodeFill))
                 .build();
     }
 
@@ -41,7 +42,8 @@ public final class DeviceViewCodec {
                 detail.getNextSequence(),
                 detail.getLastEventSequence(),
                 detail.getLastPosition(),
-                Lists.map(detail.getOrdersList(), DeviceViewCodec::decodeOrder));
+                Lists.map(detail.getOrdersList(), DeviceViewCodec::decodeOrder),
+                Lists.map(detail.getTrimmedFillsList(), DeviceViewCodec::decodeFill));
     }
 
     public static Explanation decode(ViewProto.Explanation explanation) {

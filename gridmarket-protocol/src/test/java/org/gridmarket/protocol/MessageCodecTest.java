@@ -135,7 +135,8 @@ class MessageCodecTest {
             OrderTerms terms = new OrderTerms(Side.SELL, 1, 2, 3, 4, ServiceLevel.BRONZE, limitPrice);
             DeviceDetail.Order order = new DeviceDetail.Order(
                     "o", terms, OrderStatus.PARTIAL, 5, List.of(new DeviceDetail.Fill(6, 7, -8, -9)));
-            DeviceDetail device = new DeviceDetail(DEVICE, true, 1, 2, -1, List.of(order));
+            DeviceDetail device = new DeviceDetail(
+                    DEVICE, true, 1, 2, -1, List.of(order), List.of(new DeviceDetail.Fill(5, 6, -7, -8)));
             Explanation explanation = new Explanation(
                     "f",
                     order,

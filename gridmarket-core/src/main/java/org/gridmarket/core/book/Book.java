@@ -42,6 +42,7 @@ final class Book {
     final DepthWait releaseWait = new DepthWait(this);
     final ReleaseCredits releaseCredits = new ReleaseCredits();
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
+    final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
@@ -271,6 +272,7 @@ final class Book {
         }
         releaseCredits.transfer(codec);
         deliveredFloors.transfer(codec);
+        trimmedFills.transfer(codec);
         maker.transfer(codec);
 
         offers.transfer(codec);

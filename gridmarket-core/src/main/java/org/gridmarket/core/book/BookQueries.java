@@ -46,7 +46,8 @@ public final class BookQueries {
                 devices.getNextCommandSequence(device),
                 devices.getLastEventSequence(device),
                 devices.getLastPosition(device),
-                liveOrders);
+                liveOrders,
+                book.trimmedFills.listFills(device, book.horizon.getClock().getMarketMillis()));
     }
 
     private DeviceDetail.Order describeOrder(int order) {

@@ -198,6 +198,7 @@ public final class Feeder implements Allocator {
     @Override
     public void review() {
         continueSlotClose();
+        book.trimmedFills.removeExpired(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
             book.offers.setShortageExpected(row, book.policy.isShortageExpected(row));
             curtailer.checkRow(row);

@@ -11,6 +11,7 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.DeviceDetail;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class Trader {
             int slot = horizon.getSlot(nowSecond);
             int oldWatts = getPartSlotWatts(slot);
             recordDeliveredFloors(order, slot, nowSecond);
+            recordTrimmedFills(order, nowSecond);
             schedule.dropBefore(nowSecond);
             int watts = oldWatts == 0 ? 0 : getPartSlotWatts(slot) - oldWatts;
             if (watts < 0) {
@@ -73,6 +75,21 @@ final class Trader {
                         orders.getDirection(order),
                         CostFloors.computeFloor(schedule, fill));
             }
+        }
+    }
+
+    private void recordTrimmedFills(int order, long nowSecond) {
+        for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < nowSecond; fill++) {
+            long endSecond = Math.min(nowSecond, schedule.getEnd(fill));
+            long energyWh = Units.computeEnergyWh(schedule.getWatts(fill), endSecond - schedule.getStart(fill));
+            book.trimmedFills.addFill(
+                    orders.getDevice(order),
+                    new DeviceDetail.Fill(
+                            schedule.getStart(fill) * 1000,
+                            endSecond * 1000,
+                            orders.getDirection(order).getSign() * schedule.getWatts(fill),
+                            schedule.prorateAmount(fill, energyWh)),
+                    horizon.getClock().getMarketMillis());
         }
     }
 

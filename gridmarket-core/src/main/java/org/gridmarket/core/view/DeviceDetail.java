@@ -11,6 +11,8 @@ import org.gridmarket.core.order.OrderTerms;
  *
  * @param nextSequence the sequence that the device's next command must carry
  * @param lastPosition the history position of the last event, or {@link DeviceEvent#NO_POSITION}
+ * @param trimmedFills the parts of fills that have left the schedules, and are running or ended under 1 s ago. A trade takes
+ *     effect at the next whole second, and trims its order's schedule up to it
  */
 public record DeviceDetail(
         Device device,
@@ -18,7 +20,8 @@ public record DeviceDetail(
         long nextSequence,
         long lastEventSequence,
         long lastPosition,
-        List<Order> orders) {
+        List<Order> orders,
+        List<Fill> trimmedFills) {
     /** A live order. {@code schedule} holds its firm fills in slots that have not closed. */
     public record Order(String orderId, OrderTerms terms, OrderStatus status, long filledWh, List<Fill> schedule) {}
 

@@ -13,6 +13,10 @@ import org.gridmarket.core.view.Quote;
 
 /** Finds one caller's events: the prices of the feeders on which it has devices, and then each device's limits. */
 record EventFinder(DeviceFinder devices) {
+    private interface EventFactory {
+        EventJson createEvent(long nowMillis);
+    }
+
     CompletableFuture<List<EventJson>> listPage(Search search) {
         return search.targets().isEmpty() ? listAll(search) : listTargeted(search);
     }
@@ -39,37 +43,39 @@ record EventFinder(DeviceFinder devices) {
         });
     }
 
+    /** Reads the clock last, because a schedule lacks what was delivered before it was read. */
     private CompletableFuture<List<EventJson>> readEvents(List<String> feederIds, List<Device> limitedDevices) {
-        return devices.queries().getClock().thenCompose(clock -> {
-            Map<String, CompletableFuture<Quote>> quotes = new HashMap<>();
-            Function<String, CompletableFuture<Quote>> readQuote =
-                    feederId -> quotes.computeIfAbsent(feederId, devices.queries()::getQuote);
-            long nowMillis = clock.readingMillis();
-            return Futures.gather(
-                            feederIds,
-                            feederId -> readQuote.apply(feederId).thenCompose(quote -> readPrices(quote, nowMillis)))
-                    .thenCombine(
-                            Futures.gather(
-                                    limitedDevices,
-                                    device -> readQuote
-                                            .apply(device.feederId())
-                                            .thenCompose(quote -> readLimits(device, quote, nowMillis))),
-                            (prices, limits) -> Stream.concat(prices.values().stream(), limits.values().stream())
-                                    .toList());
-        });
+        Map<String, CompletableFuture<Quote>> quotes = new HashMap<>();
+        Function<String, CompletableFuture<Quote>> readQuote =
+                feederId -> quotes.computeIfAbsent(feederId, devices.queries()::getQuote);
+        return Futures.gather(feederIds, feederId -> readQuote.apply(feederId).thenCompose(this::readPrices))
+                .thenCombine(
+                        Futures.gather(
+                                limitedDevices,
+                                device -> readQuote
+                                        .apply(device.feederId())
+                                        .thenCompose(quote -> readLimits(device, quote))),
+                        (prices, limits) -> Stream.concat(prices.values().stream(), limits.values().stream())
+                                .toList())
+                .thenCompose(factories -> devices.queries()
+                        .getClock()
+                        .thenApply(clock -> factories.stream()
+                                .map(factory -> factory.createEvent(clock.readingMillis()))
+                                .toList()));
     }
 
-    private CompletableFuture<EventJson> readPrices(Quote quote, long nowMillis) {
+    private CompletableFuture<EventFactory> readPrices(Quote quote) {
         return getSlotParameters(quote.marketId())
-                .thenApply(parameters -> EventJson.ofQuote(quote, parameters, nowMillis));
+                .thenApply(parameters -> nowMillis -> EventJson.ofQuote(quote, parameters, nowMillis));
     }
 
-    private CompletableFuture<EventJson> readLimits(Device device, Quote quote, long nowMillis) {
+    private CompletableFuture<EventFactory> readLimits(Device device, Quote quote) {
         return devices.queries()
                 .getDevice(device.id())
                 .thenCombine(
                         getSlotParameters(device.feederId()),
-                        (detail, parameters) -> EventJson.ofSchedule(detail, quote, parameters, nowMillis));
+                        (detail, parameters) ->
+                                nowMillis -> EventJson.ofSchedule(detail, quote, parameters, nowMillis));
     }
 
     private CompletableFuture<MarketParameters> getSlotParameters(String feederId) {

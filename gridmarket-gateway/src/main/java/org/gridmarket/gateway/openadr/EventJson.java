@@ -33,9 +33,6 @@ record EventJson(
     private static final int DEVICE_PRIORITY = 0;
     private static final int FEEDER_PRIORITY = 1;
 
-    /** A trade trims a running fill to start at the next whole second, by a clock that was read after that of the gateway. */
-    private static final long MAX_TRIM_LEAD_MILLIS = 2000;
-
     private static final PayloadDescriptor PRICE = new PayloadDescriptor("PRICE", "KWH", "GBP");
     private static final PayloadDescriptor EXPORT_PRICE = new PayloadDescriptor("EXPORT_PRICE", "KWH", "GBP");
     private static final PayloadDescriptor IMPORT_LIMIT = new PayloadDescriptor("IMPORT_CAPACITY_LIMIT", "KW", null);
@@ -87,7 +84,7 @@ record EventJson(
     static EventJson ofSchedule(DeviceDetail detail, Quote quote, MarketParameters parameters, long nowMillis) {
         long startMillis = nowMillis - nowMillis % 1000;
         long endMillis = startMillis + TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS));
-        NavigableMap<Long, Long> powerSteps = computePowerSteps(detail, startMillis, parameters.getSlotMillis());
+        NavigableMap<Long, Long> powerSteps = computePowerSteps(detail, startMillis);
         NavigableMap<Long, List<ValuesMap>> priceSteps = computePriceSteps(quote, parameters);
         priceSteps.keySet().forEach(millis -> powerSteps.putIfAbsent(millis, 0L));
         List<Interval> intervals = new ArrayList<>();
@@ -128,32 +125,16 @@ record EventJson(
     }
 
     /** Returns each change in net import, in watts, by time. Changes before {@code startMillis} count at that time. */
-    private static NavigableMap<Long, Long> computePowerSteps(DeviceDetail detail, long startMillis, long slotMillis) {
+    private static NavigableMap<Long, Long> computePowerSteps(DeviceDetail detail, long startMillis) {
         NavigableMap<Long, Long> steps = new TreeMap<>();
-        for (DeviceDetail.Order order : detail.orders()) {
-            for (DeviceDetail.Fill fill : order.schedule()) {
-                boolean isRunning = fill.startMillis() <= startMillis + MAX_TRIM_LEAD_MILLIS
-                        && fill.startMillis() % slotMillis != 0
-                        && isTrimmed(order, fill);
-                steps.merge(
-                        isRunning ? startMillis : Math.max(startMillis, fill.startMillis()),
-                        (long) fill.powerWatts(),
-                        Long::sum);
-                steps.merge(Math.max(startMillis, fill.endMillis()), (long) -fill.powerWatts(), Long::sum);
-            }
+        List<DeviceDetail.Fill> fills = new ArrayList<>(detail.trimmedFills());
+        detail.orders().forEach(order -> fills.addAll(order.schedule()));
+        for (DeviceDetail.Fill fill : fills) {
+            steps.merge(Math.max(startMillis, fill.startMillis()), (long) fill.powerWatts(), Long::sum);
+            steps.merge(Math.max(startMillis, fill.endMillis()), (long) -fill.powerWatts(), Long::sum);
         }
         steps.values().removeIf(watts -> watts == 0);
         return steps;
-    }
-
-    /** Returns whether the market has dropped delivered energy from the schedule, just before {@code fill}. */
-    private static boolean isTrimmed(DeviceDetail.Order order, DeviceDetail.Fill fill) {
-        return fill.startMillis() == order.schedule().get(0).startMillis()
-                && order.filledWh()
-                        > order.schedule().stream()
-                                .mapToLong(part -> Units.computeEnergyWh(
-                                        Math.abs(part.powerWatts()), (part.endMillis() - part.startMillis()) / 1000))
-                                .sum();
     }
 
     private static EventJson create(

@@ -27,7 +27,7 @@ class EventJsonTest {
         Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
 
         EventJson event = EventJson.ofSchedule(
-                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell)),
+                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of()),
                 new Quote("feeder", 1, 0, 0, List.of()),
                 MarketParameters.DEFAULTS,
                 20 * MINUTE_MILLIS);
@@ -44,7 +44,8 @@ class EventJsonTest {
 
     @Test
     void runningFillThatWasTrimmedToTheNextSecondHasNoGap() {
-        assertThat(describeFirstInterval(5000)).isEqualTo("1970-01-01T00:20:00Z PT10M import 5.0 export 0.0");
+        assertThat(describeFirstInterval(5000, createTrimmedFill(5000)))
+                .isEqualTo("1970-01-01T00:20:00Z PT10M import 5.0 export 0.0");
     }
 
     @Test
@@ -52,8 +53,23 @@ class EventJsonTest {
         assertThat(describeFirstInterval(831)).isEqualTo("1970-01-01T00:20:00Z PT1S import 0.0 export 0.0");
     }
 
+    @Test
+    void higherPowerDoesNotStartEarly() {
+        assertThat(describeFirstInterval(5000, createTrimmedFill(2000)))
+                .isEqualTo("1970-01-01T00:20:00Z PT1S import 2.0 export 0.0");
+    }
+
+    @Test
+    void newFillAfterDeliveredEnergyDoesNotStartEarly() {
+        assertThat(describeFirstInterval(5000)).isEqualTo("1970-01-01T00:20:00Z PT1S import 0.0 export 0.0");
+    }
+
+    private static DeviceDetail.Fill createTrimmedFill(int powerWatts) {
+        return new DeviceDetail.Fill(0, 20 * MINUTE_MILLIS + 1000, powerWatts, 0);
+    }
+
     /** Describes an order with one fill of 831 Wh from the next second. */
-    private static String describeFirstInterval(int filledWh) {
+    private static String describeFirstInterval(int filledWh, DeviceDetail.Fill... trimmedFills) {
         DeviceDetail.Order order = new DeviceDetail.Order(
                 "order",
                 createOrder(Side.BUY).terms(),
@@ -62,7 +78,7 @@ class EventJsonTest {
                 List.of(new DeviceDetail.Fill(20 * MINUTE_MILLIS + 1000, 30 * MINUTE_MILLIS, 5000, 0)));
         Device device = new Device("ev", "home", "feeder", DeviceKind.EV, 5000, 0);
         return describeInterval(EventJson.ofSchedule(
-                        new DeviceDetail(device, false, 3, 2, 0, List.of(order)),
+                        new DeviceDetail(device, false, 3, 2, 0, List.of(order), List.of(trimmedFills)),
                         new Quote("feeder", 1, 0, 0, List.of()),
                         MarketParameters.DEFAULTS,
                         20 * MINUTE_MILLIS + 300)
