@@ -349,6 +349,8 @@ final class Market {
                 clearing.updateForecasts();
             }
             applyForecastChange();
+            // This tick sells the headroom that a lower forecast frees, so it needs that forecast's curve.
+            updateSupply();
         }
         boolean hasRemainder = allocator instanceof Feeder feeder && feeder.hasCurtailmentRemainder();
         link.setOutgoingHeader(
