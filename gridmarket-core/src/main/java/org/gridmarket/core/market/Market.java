@@ -275,6 +275,9 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
+        if (open && allocator instanceof Feeder feeder) {
+            feeder.fillBeforeRecall(update);
+        }
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(this::applyPriceChange);
         allocator.invalidateAll(changedRows);
@@ -346,6 +349,8 @@ final class Market {
                 clearing.updateForecasts();
             }
             applyForecastChange();
+            // This tick sells the headroom that a lower forecast frees, so it needs that forecast's curve.
+            updateSupply();
         }
         boolean hasRemainder = allocator instanceof Feeder feeder && feeder.hasCurtailmentRemainder();
         link.setOutgoingHeader(
