@@ -3,6 +3,7 @@ package org.gridmarket.shard;
 import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.shard.handoff.ShardHandoff;
@@ -28,11 +29,16 @@ public record ShardView(
     /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
     public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {
         List<SettlementRow> rows = new ArrayList<>();
-        if (toMillis > settledBeforeMillis) {
-            rows.addAll(queries.listSettlement(Math.max(fromMillis, settledBeforeMillis), toMillis));
-        }
+        copyOpenSettlement(fromMillis, toMillis, Integer.MAX_VALUE).drainRows(rows::add);
         rows.addAll(handoff.listAdjustments(fromMillis, toMillis));
         return rows;
+    }
+
+    /** {@linkplain ShardQueries#copySettlement Copies} the ledgers' part of {@link #listOpenSettlement}. */
+    public SettlementCopy copyOpenSettlement(long fromMillis, long toMillis, int maxSlotCount) {
+        return toMillis > settledBeforeMillis
+                ? queries.copySettlement(Math.max(fromMillis, settledBeforeMillis), toMillis, maxSlotCount)
+                : new SettlementCopy();
     }
 
     /** Returns a lower bound, from {@code fromMillis} on, for the slots of the present and future open rows, and of lost rows. */

@@ -11,6 +11,7 @@ import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.policy.AllocationPolicy;
+import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.DeviceDetail;
@@ -33,13 +34,21 @@ public final class BookQueries {
     }
 
     public DeviceDetail describeDevice(int device) {
-        DeviceTable devices = book.devices;
         List<DeviceDetail.Order> liveOrders = IntStream.iterate(
                         orders.getFirstOfDevice(device), order -> order != OrderTable.NONE, orders::getNextOfDevice)
                 .boxed()
                 .sorted((left, right) -> Integer.signum(orders.getArrivalStamp(left) - orders.getArrivalStamp(right)))
                 .map(this::describeOrder)
                 .toList();
+        return describeDevice(device, liveOrders);
+    }
+
+    public DeviceDetail describeDeviceWithoutOrders(int device) {
+        return describeDevice(device, List.of());
+    }
+
+    private DeviceDetail describeDevice(int device, List<DeviceDetail.Order> liveOrders) {
+        DeviceTable devices = book.devices;
         return new DeviceDetail(
                 devices.getAttributes(device, book.feederId),
                 devices.isRemoved(device),
@@ -166,6 +175,10 @@ public final class BookQueries {
 
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
         book.ledger.forEachRow(fromMillis, toMillis, consumer);
+    }
+
+    public Ledger.SlotCursor copySettlement(long fromMillis, long toMillis) {
+        return book.ledger.copySlots(fromMillis, toMillis);
     }
 
     public long estimateFutureFillCount() {

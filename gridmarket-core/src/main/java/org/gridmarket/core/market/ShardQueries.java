@@ -5,11 +5,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Capacity;
@@ -19,7 +16,7 @@ import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.pricing.Supply;
-import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
@@ -187,6 +184,17 @@ public final class ShardQueries {
                 : deviceIndex.getFeeder(location).getQueries().describeDevice(DeviceIndex.getRow(location));
     }
 
+    /** As {@link #findDevice}, in constant time. */
+    public @Nullable DeviceDetail findDeviceWithoutOrders(String deviceId) {
+        int location = deviceIndex.find(deviceId);
+        return location == DeviceIndex.ABSENT
+                ? null
+                : deviceIndex
+                        .getFeeder(location)
+                        .getQueries()
+                        .describeDeviceWithoutOrders(DeviceIndex.getRow(location));
+    }
+
     public @Nullable Explanation findExplanation(String deviceId, String orderId) {
         int location = deviceIndex.find(deviceId);
         return location == DeviceIndex.ABSENT
@@ -225,17 +233,24 @@ public final class ShardQueries {
      * [fromMillis, toMillis)}, ordered by slot and node. They cover exactly the events emitted so far.
      */
     public List<SettlementRow> listSettlement(long fromMillis, long toMillis) {
-        Map<Long, Map<String, Money>> totals = new TreeMap<>();
-        Consumer<SettlementRow> addRow = row -> totals.computeIfAbsent(row.slotStartMillis(), start -> new TreeMap<>())
-                .merge(row.nodeId(), row.money(), Money::plus);
-        forEachFeeder(feeder -> feeder.getQueries().forEachSettlementRow(fromMillis, toMillis, addRow));
-        for (Market market : markets.listParentsFirst()) {
-            market.getCorrections().forEachRow(fromMillis, toMillis, addRow);
-        }
         List<SettlementRow> rows = new ArrayList<>();
-        totals.forEach((startMillis, nodes) ->
-                nodes.forEach((nodeId, money) -> rows.add(new SettlementRow(startMillis, nodeId, money))));
+        copySettlement(fromMillis, toMillis, Integer.MAX_VALUE).drainRows(rows::add);
         return rows;
+    }
+
+    /** Copies the accounts of {@link #listSettlement}. It stops, and the copy is incomplete, once it exceeds {@code maxSlotCount}. */
+    public SettlementCopy copySettlement(long fromMillis, long toMillis, int maxSlotCount) {
+        SettlementCopy copy = new SettlementCopy();
+        for (Market market : markets.listParentsFirst()) {
+            if (copy.getSlotCount() > maxSlotCount) {
+                break;
+            }
+            if (market.getAllocator() instanceof Feeder feeder) {
+                copy.addSlots(feeder.getQueries().copySettlement(fromMillis, toMillis));
+            }
+            market.getCorrections().forEachRow(fromMillis, toMillis, copy::addRow);
+        }
+        return copy;
     }
 
     /** As {@link #listSettlement}, for the ledger of one market of this shard. Only a feeder or a root has one. */
@@ -268,13 +283,5 @@ public final class ShardQueries {
         return IntStream.range(0, feeder.getDevices().getDeviceCount())
                 .mapToLong(feeder.getDevices()::getLastEventSequence)
                 .summaryStatistics();
-    }
-
-    private void forEachFeeder(Consumer<Feeder> action) {
-        for (Market market : markets.listParentsFirst()) {
-            if (market.getAllocator() instanceof Feeder feeder) {
-                action.accept(feeder);
-            }
-        }
     }
 }

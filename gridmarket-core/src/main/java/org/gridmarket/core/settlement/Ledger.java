@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -194,8 +195,8 @@ public final class Ledger {
     public void closeSlot(Consumer<SettlementRow> onSettled) {
         long[] accounts = copyAccounts(0);
         long day = horizon.getStartSecond(0) / Horizon.SECONDS_PER_DAY;
-        if (!Arrays.equals(accounts, new long[accountCount]) || carriesBySlot.containsKey(horizon.getStartSecond(0))) {
-            emitRows(horizon.getStartMillis(0), accounts, onSettled);
+        if (hasPostings(0)) {
+            emitRows(horizon.getStartMillis(0), accounts, carriesBySlot, onSettled);
             byte[] packed = closedSlotsByDay.get(day);
             LongArrayList values = packed == null ? new LongArrayList() : LongArrayList.wrap(unpack(packed));
             values.add(horizon.getStartSecond(0));
@@ -220,28 +221,82 @@ public final class Ledger {
 
     /** Passes the rows of the retained and open slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
     public void forEachRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
+        SlotCursor cursor = copySlots(fromMillis, toMillis);
+        while (cursor.hasSlot()) {
+            cursor.readSlot(consumer);
+        }
+    }
+
+    /** Copies the retained and open slots that start in {@code [fromMillis, toMillis)} and have postings. */
+    public SlotCursor copySlots(long fromMillis, long toMillis) {
         LongPredicate isSelected = startMillis -> startMillis >= fromMillis && startMillis < toMillis;
         long dayMillis = Horizon.SECONDS_PER_DAY * 1000L;
+        LongArrayList copy = new LongArrayList();
         for (byte[] packed : closedSlotsByDay
                 .subMap(fromMillis / dayMillis, Math.max(fromMillis, toMillis) / dayMillis + 1)
                 .values()) {
-            long[] values = unpack(packed);
+            long[] values = fromMillis < horizon.getStartMillis(0) ? unpack(packed) : new long[0];
             for (int index = 0; index < values.length; index += accountCount + 1) {
-                long startMillis = values[index] * 1000;
-                if (isSelected.test(startMillis)) {
-                    emitRows(startMillis, Arrays.copyOfRange(values, index + 1, index + 1 + accountCount), consumer);
+                if (isSelected.test(values[index] * 1000)) {
+                    copy.addElements(copy.size(), values, index, accountCount + 1);
                 }
             }
         }
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            if (isSelected.test(horizon.getStartMillis(slot))) {
-                emitRows(horizon.getStartMillis(slot), copyAccounts(slot), consumer);
+            if (isSelected.test(horizon.getStartMillis(slot)) && hasPostings(slot)) {
+                copy.add(horizon.getStartSecond(slot));
+                for (int account = 0; account < accountCount; account++) {
+                    copy.add(openSlots.getLong(slot, account * 2));
+                }
             }
+        }
+        return new SlotCursor(copy.toLongArray());
+    }
+
+    private boolean hasPostings(int slot) {
+        for (int column = 0; column < accountCount * 2; column++) {
+            if (openSlots.get(slot, column) != 0) {
+                return true;
+            }
+        }
+        return !carriesBySlot.isEmpty() && carriesBySlot.containsKey(horizon.getStartSecond(slot));
+    }
+
+    /** Reads copied slots in the order of time. It uses none of the ledger's mutable state. */
+    public final class SlotCursor {
+        /** Each slot's start second, followed by its accounts. */
+        private final long[] values;
+
+        private final Map<Long, long[]> copiedCarriesBySlot = new TreeMap<>();
+        private int index;
+
+        private SlotCursor(long[] values) {
+            this.values = values;
+            carriesBySlot.forEach((second, carries) -> copiedCarriesBySlot.put(second, carries.clone()));
+        }
+
+        int countSlots() {
+            return values.length / (accountCount + 1);
+        }
+
+        boolean hasSlot() {
+            return index < values.length;
+        }
+
+        long getStartMillis() {
+            return values[index] * 1000;
+        }
+
+        void readSlot(Consumer<SettlementRow> consumer) {
+            long[] accounts = Arrays.copyOfRange(values, index + 1, index + 1 + accountCount);
+            emitRows(getStartMillis(), accounts, copiedCarriesBySlot, consumer);
+            index += accountCount + 1;
         }
     }
 
-    private void emitRows(long startMillis, long[] accounts, Consumer<SettlementRow> consumer) {
-        long[] carries = carriesBySlot.getOrDefault(startMillis / 1000, new long[accountCount]);
+    private void emitRows(
+            long startMillis, long[] accounts, Map<Long, long[]> carriesBySecond, Consumer<SettlementRow> consumer) {
+        long[] carries = carriesBySecond.getOrDefault(startMillis / 1000, new long[accountCount]);
         IntFunction<BigInteger> balances = account ->
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
         for (int depth = 0; depth <= feederDepth; depth++) {

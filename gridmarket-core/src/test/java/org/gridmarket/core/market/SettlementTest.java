@@ -9,6 +9,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Limits;
@@ -20,6 +21,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.Explanation;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,35 @@ class SettlementTest {
                 .isEqualTo(grid.listSettlement());
         assertThat(grid.getMarket("gsp").money()).isEqualTo(expected);
         grid.finishAudit();
+    }
+
+    private static TestGrid createTreeWithPostings() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 40_000).build();
+        grid.place("a", buy(4000).withPower(1000).withSlots(1, 8));
+        grid.place("c", buy(4000).withPower(1000).withSlots(1, 8));
+        return grid;
+    }
+
+    @Test
+    void copyKeepsItsRowsWhileTheLedgersChange() {
+        TestGrid grid = createTreeWithPostings();
+        List<SettlementRow> expectedRows = grid.listSettlement();
+        SettlementCopy copy = grid.getQueries("left").copySettlement(0, Limits.MAX_TIME_MILLIS, 16);
+
+        grid.cancel("a");
+        grid.advanceTo(toSlotMillis(3));
+        List<SettlementRow> rows = new ArrayList<>();
+        copy.drainRows(rows::add);
+
+        assertThat(rows).hasSize(16).isEqualTo(expectedRows).isNotEqualTo(grid.listSettlement());
+    }
+
+    @Test
+    void copyStopsAtTheFirstLedgerBeyondItsLimit() {
+        ShardQueries queries = createTreeWithPostings().getQueries("left");
+
+        assertThat(queries.copySettlement(0, Limits.MAX_TIME_MILLIS, 7).getSlotCount())
+                .isEqualTo(8);
     }
 
     @Test

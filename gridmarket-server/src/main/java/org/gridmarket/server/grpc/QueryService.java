@@ -3,14 +3,15 @@ package org.gridmarket.server.grpc;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.protocol.DeviceViewCodec;
@@ -206,29 +207,41 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
 
     private static ListSettlementResponse readSettlement(ShardLeader leader, long fromMillis, long toMillis)
             throws IOException {
-        List<SettlementRow> rows = new ArrayList<>();
-        ShardView view = leader.getState().query(current -> {
-            rows.addAll(current.listOpenSettlement(fromMillis, toMillis));
-            return current;
-        });
-        rows.addAll(
-                0,
-                leader.getSettlementIndex()
-                        .listRows(
-                                leader.getState().getHistory(),
-                                view.lastSettlementPosition(),
-                                fromMillis,
-                                toMillis,
-                                MAX_SETTLEMENT_ROWS));
-        if (rows.size() > MAX_SETTLEMENT_ROWS) {
+        record Capture(ShardView view, SettlementCopy ledgers, List<SettlementRow> adjustments) {}
+        Capture capture = leader.getState()
+                .query(current -> new Capture(
+                        current,
+                        current.copyOpenSettlement(fromMillis, toMillis, MAX_SETTLEMENT_ROWS),
+                        current.handoff().listAdjustments(fromMillis, toMillis)));
+        ShardView view = capture.view();
+        int minOpenRowCount =
+                capture.ledgers().getSlotCount() + capture.adjustments().size();
+        List<SettlementRow> closedRows = leader.getSettlementIndex()
+                .listRows(
+                        leader.getState().getHistory(),
+                        view.lastSettlementPosition(),
+                        fromMillis,
+                        toMillis,
+                        MAX_SETTLEMENT_ROWS - minOpenRowCount);
+        checkSettlementRowCount(closedRows.size() + minOpenRowCount);
+        ListSettlementResponse.Builder response = ListSettlementResponse.newBuilder();
+        Consumer<SettlementRow> addRow = row -> {
+            checkSettlementRowCount(response.getRowsCount() + 1);
+            response.addRows(MarketViewCodec.encode(row));
+        };
+        closedRows.forEach(addRow);
+        capture.ledgers().drainRows(addRow);
+        capture.adjustments().forEach(addRow);
+        return response.setHistoryPosition(view.epochs().toPosition(view.historyPosition()))
+                .setNextFromMillis(response.getRowsCount() == 0 ? skipEmptySlots(leader, toMillis) : toMillis)
+                .build();
+    }
+
+    private static void checkSettlementRowCount(int rowCount) {
+        if (rowCount > MAX_SETTLEMENT_ROWS) {
             throw new InvalidInputException("the period has more than " + MAX_SETTLEMENT_ROWS
                     + " settlement rows on one shard; request a shorter one");
         }
-        ListSettlementResponse.Builder response = ListSettlementResponse.newBuilder()
-                .setHistoryPosition(view.epochs().toPosition(view.historyPosition()))
-                .setNextFromMillis(rows.isEmpty() ? skipEmptySlots(leader, toMillis) : toMillis);
-        rows.forEach(row -> response.addRows(MarketViewCodec.encode(row)));
-        return response.build();
     }
 
     /** Returns the first time from {@code fromMillis} on at which a slot starts that has rows, or can still get them. */

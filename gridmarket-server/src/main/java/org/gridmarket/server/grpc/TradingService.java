@@ -151,7 +151,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder()
                 .setHasMovingMarkets(view.handoff().hasMovingMarkets());
         for (String deviceId : request.getDeviceIdsList()) {
-            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDevice(deviceId) : null;
+            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDeviceWithoutOrders(deviceId) : null;
             if (detail != null) {
                 response.addDevicesBuilder()
                         .setDeviceId(deviceId)

@@ -99,7 +99,7 @@ final class DeviceReservations implements EnrolmentGuard {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setUnsettled(unsettled || view.handoff().hasMovingMarkets());
         for (String deviceId : search.getDeviceIdsList()) {
-            DeviceDetail detail = view.queries().findDevice(deviceId);
+            DeviceDetail detail = view.queries().findDeviceWithoutOrders(deviceId);
             if (detail != null) {
                 response.putFeederIdsByDeviceId(deviceId, detail.device().feederId());
             }
