@@ -20,7 +20,8 @@ final class RentPayments {
     }
 
     void addPosting(Posting posting, long marketMillis) {
-        long rent = computeRent(posting);
+        // A purchase would also have offset the sale's negative spread.
+        long rent = computeRent(posting) + Math.min(0, posting.supplySpread());
         roundingRent =
                 roundingRent.add(BigInteger.valueOf(Math.abs(rent) / Math.max(1, Math.abs(posting.energyWh())) + 1));
         if (rent < 0) {

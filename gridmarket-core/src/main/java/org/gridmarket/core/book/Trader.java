@@ -141,7 +141,7 @@ final class Trader {
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = removePaidEnergy(order, fill, -energyWh);
         long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
-        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
+        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, FillKind.RELEASE, false, 0);
         long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
         book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
         int sign = orders.getDirection(order).getSign();
@@ -252,7 +252,7 @@ final class Trader {
             case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
             case CURTAILMENT -> minAmount;
         };
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, kind, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.RELEASE) {
             book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
@@ -298,12 +298,24 @@ final class Trader {
 
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
     private long postTrade(
-            int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
+            int order,
+            int slot,
+            int energyWh,
+            long minAmount,
+            long maxAmount,
+            FillKind kind,
+            boolean crossed,
+            int surplusWh) {
         Direction direction = orders.getDirection(order);
         int importWh = direction.getSign() * energyWh;
         long[] oldAccounts = book.beginPosting(slot);
         int surplusImportWh = direction.getSign() * surplusWh;
-        long value = book.maker.trade(slot, importWh - surplusImportWh, crossed);
+        // A curtailment cannot wait for depth and its device pays no spread, so its value is the supplier's amount.
+        long unpaidSpread = kind == FillKind.CURTAILMENT
+                ? book.maker.computeSpread(Horizon.toRow(slot, direction.getOpposite()), -energyWh)
+                : 0;
+        book.ledger.postSupplySpread(slot, -unpaidSpread);
+        long value = book.maker.trade(slot, importWh - surplusImportWh, crossed) - unpaidSpread;
         if (surplusWh != 0) {
             value += book.maker.trade(slot, surplusImportWh, false);
         }
@@ -331,7 +343,10 @@ final class Trader {
         long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        long energyAmount = book.maker.tradeEnergy(slot, importWh);
+        // The supplier's amount is provisional until a round has seen both sides, and its correction goes to the
+        // spread.
+        long energyAmount = (long) importWh * lot.energyPrice();
+        book.ledger.postSupplySpread(slot, energyAmount - book.maker.tradeEnergy(slot, importWh));
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh);

@@ -105,6 +105,9 @@ class MoneyPropertiesTest {
                                 - accounts.releaseMargin().longValueExact())
                         .as("homes, without release margins, in epoch %d, slot %d", epoch, slot)
                         .isGreaterThanOrEqualTo(cost - computeRounding() - reliefRounding);
+                assertThat(accounts.computeNetworkRent().longValueExact())
+                        .as("network rent in epoch %d, slot %d", epoch, slot)
+                        .isCloseTo(0, within(reliefRounding));
                 checkRoundTrips(slot);
                 reliefFillCount +=
                         createSlotTrades(slot, firstEventIndex, before.energyWh).countReliefFills();
