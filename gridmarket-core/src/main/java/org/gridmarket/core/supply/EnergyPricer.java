@@ -76,7 +76,9 @@ public final class EnergyPricer {
         SliceEdges edges = slices.getEdges(slot, direction);
         SupplierPayment payment = slices.getPayment(slot);
         long netWh = slices.getNetWh(slot);
-        for (int tranche = slice.findLevelTranche(); ; tranche += sign) {
+        // Opposite trades since the last round may have returned the tree to a better tranche than the level's.
+        long oppositeImportWh = sign * Math.min(0, sign * (netWh - payment.reportedWh()));
+        for (int tranche = slice.findTrancheAfter(oppositeImportWh); ; tranche += sign) {
             long depthWh = Math.max(0, sign * (edges.getEndWh(tranche) - netWh));
             long treeDepthWh = sign * (payment.getEndWh(tranche, direction) - netWh);
             if (depthWh >= energyWh

@@ -39,7 +39,12 @@ record SupplySlice(SupplyCurves curves, long epochSlot, SliceSignal signal, long
     }
 
     int findLevelTranche() {
-        return curves.findTranche(epochSlot, WHOLE_SHARE, levelWh);
+        return findTrancheAfter(0);
+    }
+
+    /** Returns the tranche of the level after {@code importWh} more. */
+    int findTrancheAfter(long importWh) {
+        return curves.findTranche(epochSlot, WHOLE_SHARE, levelWh + importWh);
     }
 
     /** Returns the direction of the trades that move the level toward {@code edge}. */
