@@ -26,8 +26,7 @@
 - **Supply and limits.** A root's stored tranches and each market's scheduled limits count, and supply beyond the next week is refused at 80%.
   `admissionCountsSupplyBeyondTheHorizon` was an expected failure.
 - **Not covered.** The entries in flight can pass the limit. A token with very many devices can still reach the full limit with four orders each.
-  An operator's limits, and supply for the next week, are never refused. By reading, a snapshot and a restored shard hold a copy of the supply curve
-  for each link, which no estimate has: 147 KB for each link at the maximum of 256 tranches in 72 slots.
+  [Limits and tranches](bug-limits-exhaust-memory.md) have their own entry.
 - **Cost.** One pass over the markets, and over each book that has a queue, each second: 14 ms of CPU for 333,000 queued orders on 750 feeders.
   A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
 

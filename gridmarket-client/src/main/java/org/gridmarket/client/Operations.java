@@ -157,15 +157,27 @@ public final class Operations {
                                 OperationServiceGrpc.getApplyOperationsMethod(),
                                 request,
                                 ticketCustomizer.apply(ticket))))
-                .thenApply(response -> {
+                .thenCompose(response -> {
+                    if (response.getTruncated()) {
+                        return sendRemainder(origin, request, response.getAppliedCount());
+                    }
                     if (response.getSuperseded()) {
                         throw ClientException.createSuperseded(response.getError(), response.getChangedSubjectsList());
                     }
                     if (response.getAppliedCount() < request.getOperationsCount() && !response.getMarketMoved()) {
                         throw new InvalidInputException(response.getError());
                     }
-                    return response.getAppliedCount();
+                    return CompletableFuture.completedFuture(response.getAppliedCount());
                 });
+    }
+
+    private CompletableFuture<Integer> sendRemainder(
+            ChangeOrigin origin, ApplyOperationsRequest request, int appliedCount) {
+        ApplyOperationsRequest remainder = request.toBuilder()
+                .clearOperations()
+                .addAllOperations(request.getOperationsList().subList(appliedCount, request.getOperationsCount()))
+                .build();
+        return sendRequest(origin, remainder).thenApply(count -> appliedCount + count);
     }
 
     private static Map<Integer, List<Operation>> groupByShard(List<Operation> operations, RoutingTable table) {

@@ -8,17 +8,22 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
@@ -128,6 +133,100 @@ class FullDiskTest {
                             .getError())
                     .contains("no memory for more markets");
         }
+    }
+
+    @Test
+    void limitsAndSupplyStopAtTheirMemoryLimitsWhileDeratingsContinue(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            awaitCondition().until(() -> cluster.getHost("b").getMarketMemory().usedBytes() > 0);
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(30), 100))
+                            .getError())
+                    .isEmpty();
+
+            setMemoryUse(cluster, 101, MemoryState.MEMORY_CRITICAL);
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(60), 1))
+                            .getError())
+                    .contains("no memory for more scheduled limits beyond the next week");
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(1), 2))
+                            .getError())
+                    .isEmpty();
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(2))
+                            .getError())
+                    .isEmpty();
+
+            setMemoryUse(cluster, 120, MemoryState.MEMORY_EXHAUSTED);
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(2), 1))
+                            .getError())
+                    .contains("no memory for more scheduled limits;");
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(3))
+                            .getError())
+                    .contains("no memory for more supply;");
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(2))
+                            .getError())
+                    .isEmpty();
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(30), 100))
+                            .getError())
+                    .isEmpty();
+            assertThat(client.applyOperations(FAR_SHARD, createLimits(Duration.ZERO, 1))
+                            .getError())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void oneRequestCannotExceedTheMemoryLimit(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            long limitBytes = 400_000;
+            awaitCondition()
+                    .until(() -> ShardCluster.NODE_IDS.stream()
+                            .allMatch(nodeId ->
+                                    cluster.getHost(nodeId).getMarketMemory().usedBytes() > limitBytes / 2));
+            ShardCluster.NODE_IDS.forEach(nodeId -> cluster.getHost(nodeId).setMemoryLimitBytes(limitBytes));
+
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(256))
+                            .getError())
+                    .contains("no memory for more than 85 tranches in a slot");
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(85))
+                            .getError())
+                    .isEmpty();
+            var response = client.applyOperations(FAR_SHARD, createLimits(Duration.ofDays(30), 2000));
+            assertThat(response.getError()).contains("no memory for more scheduled limits");
+            assertThat((long) response.getAppliedCount())
+                    .isBetween(100L, limitBytes / MemoryModel.SCHEDULED_LIMIT_BYTES);
+        }
+    }
+
+    @Test
+    void expensiveRequestIsTruncatedSoonerOnALongerSchedule(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            List<Operation> limits = createLimits(Duration.ofDays(1), 3000);
+
+            var first = client.applyOperations(FAR_SHARD, limits);
+            var second = client.applyOperations(FAR_SHARD, limits.subList(first.getAppliedCount(), limits.size()));
+
+            assertThat(first.getTruncated()).isTrue();
+            assertThat(first.getError()).contains("from index " + first.getAppliedCount());
+            assertThat(second.getAppliedCount()).isStrictlyBetween(0, first.getAppliedCount());
+        }
+    }
+
+    private static List<Operation> createLimits(Duration leadTime, int count) {
+        return IntStream.range(0, count)
+                .mapToLong(slot -> TestGrid.START_MILLIS + leadTime.toMillis() + slot * TestGrid.SLOT_MILLIS)
+                .<Operation>mapToObj(startMillis -> new Operation.SetLimit(
+                        "far", startMillis, startMillis + TestGrid.SLOT_MILLIS, 1000, ScheduledLimit.UNCHANGED))
+                .toList();
+    }
+
+    private static List<Operation> createSupply(int trancheCount) {
+        List<Tranche> tranches = IntStream.range(0, trancheCount)
+                .mapToObj(index -> new Tranche(5000 + index, 1_000_000))
+                .toList();
+        return List.of(new Operation.PublishSupply(
+                "root", List.of(new SlotSupply(TestGrid.START_MILLIS + TestGrid.SLOT_MILLIS, tranches))));
     }
 
     private static Operation createAddition(String marketId) {

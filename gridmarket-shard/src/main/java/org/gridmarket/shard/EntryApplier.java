@@ -158,7 +158,7 @@ public final class EntryApplier {
                 switch (entry.getMemoryState()) {
                     case MEMORY_OK -> MemoryPressure.NONE;
                     case MEMORY_LOW -> MemoryPressure.HIGH;
-                    case MEMORY_CRITICAL, UNRECOGNIZED -> MemoryPressure.CRITICAL;
+                    case MEMORY_CRITICAL, MEMORY_EXHAUSTED, UNRECOGNIZED -> MemoryPressure.CRITICAL;
                 });
         long messageStartNanos = System.nanoTime();
         for (MessageBatch batch : entry.getMessageBatchesList()) {

@@ -35,7 +35,20 @@ public record MarketMemory(long usedBytes, long limitBytes) {
         return limitBytes / 5 * 4;
     }
 
+    /** Returns the use from which the node takes no more supply and limits for the next week. Orders stop below it. */
+    public long getOperatorLimitBytes() {
+        return limitBytes + limitBytes / 8;
+    }
+
+    /** Returns the most that the supply curves may take. They grow without any operation, as slots enter the horizon. */
+    public long getCurveLimitBytes() {
+        return limitBytes / 4;
+    }
+
     public MemoryState getState() {
+        if (usedBytes >= getOperatorLimitBytes()) {
+            return MemoryState.MEMORY_EXHAUSTED;
+        }
         if (usedBytes < getEnrolmentLimitBytes()) {
             return MemoryState.MEMORY_OK;
         }

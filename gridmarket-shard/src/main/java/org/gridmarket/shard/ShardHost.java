@@ -206,6 +206,14 @@ public final class ShardHost implements AutoCloseable {
                 listReplicas().stream().mapToLong(ShardReplica::getMemoryBytes).sum(), memoryLimitBytes);
     }
 
+    /** Returns how many markets the routing table assigns to this node's shards. */
+    public int countMarkets() {
+        return listReplicas().stream()
+                .mapToInt(replica ->
+                        node.routing().listMarkets(replica.getShardId()).size())
+                .sum();
+    }
+
     @VisibleForTesting
     void setMemoryLimitBytes(long limitBytes) {
         memoryLimitBytes = limitBytes;

@@ -107,6 +107,7 @@ final class StatusTable {
         return switch (node.getMemoryState()) {
             case MEMORY_LOW -> "; memory nearly full: its shards refuse enrolment, and limit each device's orders";
             case MEMORY_CRITICAL -> "; memory full: its shards refuse new orders";
+            case MEMORY_EXHAUSTED -> "; memory full: its shards refuse new orders, more supply and more planned limits";
             default -> "";
         };
     }

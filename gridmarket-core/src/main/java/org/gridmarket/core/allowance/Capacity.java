@@ -211,8 +211,13 @@ public final class Capacity {
         return publishedLoads.contains(load);
     }
 
+    public LimitProjection createLimitProjection() {
+        return limits.createProjection(horizon.getClock().getMarketMillis());
+    }
+
+    /** Includes the removed limits whose two steps are still stored. */
     public int getScheduledLimitCount() {
-        return limits.getEntryCount();
+        return Math.max(limits.getEntryCount(), limits.getStepCount() / 2);
     }
 
     private LoadRange computeRequestedRange() {

@@ -46,18 +46,32 @@ final class LimitSchedule {
         steps.put(0L, ratings);
     }
 
+    private LimitSchedule(LimitSchedule other) {
+        ratings = other.ratings;
+        entries = other.entries;
+    }
+
+    /** Takes constant time, because a projection needs no steps. */
+    LimitProjection createProjection(long nowMillis) {
+        return new LimitProjection(new LimitSchedule(this), nowMillis);
+    }
+
     /**
      * Adds {@code limits}. Each supersedes at most one entry or, with {@code replace}, the parts of all entries of its
      * direction inside its period.
      */
     void addLimits(List<ScheduledLimit> limits, boolean replace, long nowMillis) {
+        addEntries(limits, replace, nowMillis);
+        limits.forEach(limit -> updateSteps(limit.direction(), limit.startMillis(), limit.endMillis()));
+    }
+
+    void addEntries(List<ScheduledLimit> limits, boolean replace, long nowMillis) {
         List<Entry> updated = entries;
         for (ScheduledLimit limit : limits) {
             updated = mergeLimit(updated, limit, replace, nowMillis);
         }
         Limits.checkRange("scheduled limit count", updated.size(), 0, Limits.MAX_SCHEDULED_LIMITS);
         entries = updated;
-        limits.forEach(limit -> updateSteps(limit.direction(), limit.startMillis(), limit.endMillis()));
     }
 
     private static List<Entry> mergeLimit(List<Entry> entries, ScheduledLimit limit, boolean replace, long nowMillis) {
@@ -152,6 +166,16 @@ final class LimitSchedule {
 
     int getEntryCount() {
         return entries.size();
+    }
+
+    int getStepCount() {
+        return steps.size();
+    }
+
+    long countStartedEntries(long nowMillis) {
+        return entries.stream()
+                .filter(entry -> entry.limit().startMillis() <= nowMillis)
+                .count();
     }
 
     void copyFrom(LimitSchedule other) {

@@ -164,6 +164,11 @@ public final class SupplyCurves {
         return hash;
     }
 
+    /** Returns the tranches of all slots together. */
+    public int getTrancheCount() {
+        return prices.length;
+    }
+
     public boolean isEqualTo(SupplyCurves other) {
         return other == this
                 || (firstEpochSlot == other.firstEpochSlot

@@ -3,12 +3,14 @@ package org.gridmarket.core.market;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,12 @@ public final class MemoryModel {
     private static final long FORECAST_PERIOD_BYTES = 64;
 
     /** An entry, and its two steps in the requested and in the effective schedule. */
-    private static final long SCHEDULED_LIMIT_BYTES = 340;
+    public static final long SCHEDULED_LIMIT_BYTES = 340;
 
-    /** The period that a forecast or supply may always cover, since a market sells nothing in a gap. */
+    /** A price and an edge at both ends of a market's link. Each has its own copy in a message or a snapshot, and after reading one. */
+    private static final long CURVE_TRANCHE_BYTES = 16;
+
+    /** The period that a forecast or supply may cover while memory is scarce, since a market sells nothing in a gap. */
     private static final Duration UNCONDITIONAL_FORECAST_LEAD = Duration.ofDays(7);
 
     private static final long MARKET_BYTES = 7400;
@@ -45,11 +50,25 @@ public final class MemoryModel {
     /** Returns the memory of a market without devices. */
     public static long estimateMarketBytes(MarketParameters parameters, int childCount) {
         long slotSeconds = parameters.getSlotMillis() / 1000;
-        long slotCount = (long) Units.SECONDS_PER_HOUR * parameters.get(Parameter.HORIZON_HOURS) / slotSeconds + 1;
+        long slotCount = countSlots(parameters);
         SlotBytes slotBytes = slotSeconds <= MAX_PACKED_SLOT_SECONDS ? PACKED_SLOT_BYTES : SLOT_BYTES;
         return MARKET_BYTES
                 + slotCount * slotBytes.perMarket
                 + childCount * (CHILD_BYTES + slotCount * slotBytes.perChild);
+    }
+
+    /** Returns the memory that one tranche in each slot of the horizon takes in each market below its root. */
+    public static long estimateTrancheBytes(MarketParameters parameters) {
+        return CURVE_TRANCHE_BYTES * countSlots(parameters);
+    }
+
+    public static long countSlots(MarketParameters parameters) {
+        return 1000L * Units.SECONDS_PER_HOUR * parameters.get(Parameter.HORIZON_HOURS) / parameters.getSlotMillis()
+                + 1;
+    }
+
+    public static boolean isBeyondNextWeek(long millis, long nowMillis) {
+        return millis > nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis();
     }
 
     /** Returns the memory that {@code loads} take in a new market beyond the next week. */
@@ -60,16 +79,25 @@ public final class MemoryModel {
     /** Returns the memory that base load or supply add to {@code market} beyond the next week, and 0 for another operation. */
     static long estimateGrowthBytes(@Nullable Market market, Operation operation, long nowMillis) {
         if (operation instanceof Operation.PublishSupply supply) {
-            return supply.slots().stream()
-                    .filter(slot -> slot.startMillis() > nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis())
-                    .mapToLong(slot -> market == null
-                            ? Supply.estimateBytes(slot.tranches())
-                            : Math.max(0, market.getSupply().estimateGrowthBytes(slot)))
-                    .sum();
+            return estimateSupplyGrowthBytes(
+                    market, supply.slots().stream().filter(slot -> isBeyondNextWeek(slot.startMillis(), nowMillis)));
         }
         return operation instanceof Operation.SetBaseLoad forecast
                 ? estimateForecastGrowthBytes(market, forecast.loads(), nowMillis)
                 : 0;
+    }
+
+    static long estimateSupplyGrowthBytes(@Nullable Market market, Stream<SlotSupply> slots) {
+        return slots.mapToLong(slot -> market == null
+                        ? Supply.estimateBytes(slot.tranches())
+                        : Math.max(0, market.getSupply().estimateGrowthBytes(slot)))
+                .sum();
+    }
+
+    /** Returns the memory of the stored supply and limits, in constant time. */
+    static long estimateScheduleBytes(Market market) {
+        return market.getSupply().getAllocatedBytes()
+                + SCHEDULED_LIMIT_BYTES * market.getBoundary().getCapacity().getScheduledLimitCount();
     }
 
     /** Returns the memory that {@code loads} add beyond the stored forecast of {@code market} and the next week. */
@@ -86,8 +114,9 @@ public final class MemoryModel {
     /** Includes the fills that queued orders have yet to receive. */
     static long estimateBytes(MarketParameters parameters, Market market) {
         long forecastBytes = market.getBoundary().getLink().estimateForecastBytes()
-                + market.getSupply().getAllocatedBytes()
-                + SCHEDULED_LIMIT_BYTES * market.getBoundary().getCapacity().getScheduledLimitCount();
+                + CURVE_TRANCHE_BYTES
+                        * market.getBoundary().getLink().getCurves().getTrancheCount()
+                + estimateScheduleBytes(market);
         if (!(market.getAllocator() instanceof Feeder feeder)) {
             List<String> childIds = market.listChildIds();
             return estimateMarketBytes(parameters, childIds.size())

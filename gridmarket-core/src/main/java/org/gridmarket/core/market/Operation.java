@@ -162,7 +162,7 @@ public sealed interface Operation {
             }
         }
 
-        List<ScheduledLimit> listLimits() {
+        public List<ScheduledLimit> listLimits() {
             return Stream.of(Direction.values())
                     .filter(direction -> getWatts(direction) != ScheduledLimit.UNCHANGED)
                     .map(direction -> new ScheduledLimit(direction, startMillis, endMillis, getWatts(direction)))

@@ -35,10 +35,12 @@ final class OperationHandler {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
             market.saveForSnapshot();
             long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
+            long oldScheduleBytes = MemoryModel.estimateScheduleBytes(market);
             if (!applyToMarket(market, operation)) {
                 return false;
             }
-            context.admittedForecastBytes += addedBytes;
+            context.admittedForecastBytes +=
+                    Math.max(addedBytes, MemoryModel.estimateScheduleBytes(market) - oldScheduleBytes);
             market.wake();
         }
         return true;

@@ -22,7 +22,7 @@ final class ShardContext {
     private Codec writer = Codec.createWriter();
     private Consumer<ByteBuffer> snapshotSink = chunk -> {};
 
-    /** The memory that forecasts have added in this process. No output depends on it, and no snapshot holds it. */
+    /** The memory that forecasts, supply and limits have added in this process. No output depends on it, and no snapshot holds it. */
     long admittedForecastBytes;
 
     ShardContext(ShardOutput output) {

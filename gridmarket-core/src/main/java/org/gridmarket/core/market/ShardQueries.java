@@ -10,6 +10,7 @@ import java.util.SortedSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.LimitProjection;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
@@ -87,7 +88,7 @@ public final class ShardQueries {
                 .sum();
     }
 
-    /** Returns a counter of the memory for the fills of accepted commands, and for forecasts. Unlike an estimate, it takes constant time. */
+    /** Returns a counter of the memory for the fills of accepted commands, forecasts, supply and limits. Unlike an estimate, it takes constant time. */
     public long getAdmittedBytes() {
         return MemoryModel.FILL_BYTES * context.workspace.getAdmittedFillCount() + context.admittedForecastBytes;
     }
@@ -107,6 +108,18 @@ public final class ShardQueries {
         return operation instanceof Operation.OnMarket change
                 ? MemoryModel.estimateGrowthBytes(markets.find(change.marketId()), change, getMarketMillis())
                 : 0;
+    }
+
+    /** Returns the memory that {@code supply} would add within the next week, which {@link #estimateAddedBytes} omits. */
+    public long estimateNearTermBytes(Operation.PublishSupply supply) {
+        return MemoryModel.estimateSupplyGrowthBytes(
+                markets.find(supply.marketId()),
+                supply.slots().stream()
+                        .filter(slot -> !MemoryModel.isBeyondNextWeek(slot.startMillis(), getMarketMillis())));
+    }
+
+    public LimitProjection createLimitProjection(String marketId) {
+        return markets.get(marketId).getBoundary().getCapacity().createLimitProjection();
     }
 
     /** Returns {@code operation} without the base load and the supply that equal the published values. */

@@ -113,6 +113,45 @@ class BookMemoryTest {
     }
 
     @Test
+    void estimateIncludesEachMarketsCopyOfTheSupplyCurves() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 40_000)
+                .assignShards(4)
+                .build();
+        List<Tranche> tranches = IntStream.range(0, 256)
+                .mapToObj(index -> new Tranche(index, 1000))
+                .toList();
+        long emptyBytes = grid.getQueries("left").estimateMemoryBytes();
+
+        grid.apply(new Operation.PublishSupply(
+                "gsp",
+                IntStream.rangeClosed(1, SLOT_COUNT)
+                        .mapToObj(slot -> new SlotSupply(TestGrid.toSlotMillis(slot), tranches))
+                        .toList()));
+        grid.runPriceRounds();
+        long estimatedBytes = grid.getQueries("left").estimateMemoryBytes();
+        grid.getShard("left").restart();
+
+        assertThat(estimatedBytes - emptyBytes).isGreaterThan(2L * Integer.BYTES * tranches.size() * SLOT_COUNT);
+        assertThat(grid.getQueries("left").estimateMemoryBytes()).isCloseTo(estimatedBytes, withinPercentage(2));
+    }
+
+    @Test
+    void limitsCountAsAdmittedBeforeTheNextEstimate() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        long oldAdmittedBytes = grid.getQueries("feeder").getAdmittedBytes();
+
+        for (int slot = 1; slot <= 100; slot++) {
+            grid.apply(new Operation.SetLimit(
+                    "feeder", TestGrid.toSlotMillis(slot), TestGrid.toSlotMillis(slot + 1), slot, slot));
+        }
+
+        assertThat(grid.getQueries("feeder").getAdmittedBytes() - oldAdmittedBytes)
+                .isPositive()
+                .isEqualTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes);
+    }
+
+    @Test
     void criticalMemoryRefusesAnAmendmentThatNeedsMoreFills() {
         TestGrid grid = GridBuilder.describeFeeder(100_000)
                 .addDevices("feeder", "device")

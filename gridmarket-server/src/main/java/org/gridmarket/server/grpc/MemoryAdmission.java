@@ -1,32 +1,62 @@
 package org.gridmarket.server.grpc;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.allowance.LimitProjection;
+import org.gridmarket.core.market.MemoryModel;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.shard.MarketMemory;
+import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 
 /** Adds up the memory that the operations of one request need, and refuses those that do not fit. */
 final class MemoryAdmission {
+    private static final int UNCONDITIONAL_TRANCHE_COUNT = 8;
+
     private final ShardLeader leader;
     private final MarketMemory memory;
-    private final long[] addedBytesByIndex;
+    private final Map<String, LimitProjection> limitsByMarketId = new HashMap<>();
+
+    /** A limit's growth takes a pass over its market's schedule, so it is computed after the shard's lock is released. */
+    private final List<Supplier<Growth>> growthsByIndex;
+
+    private final long maxTrancheCount;
     private long requiredBytes;
 
-    MemoryAdmission(ShardLeader leader, MarketMemory memory, List<OperationProto.Operation> operations) {
+    /** @param nearTermBytes the supply and limits within the next week, which {@code bytes} omits */
+    private record Growth(long bytes, long nearTermBytes) {
+        static final Growth NONE = new Growth(0, 0);
+    }
+
+    MemoryAdmission(ShardLeader leader, ShardHost host, List<OperationProto.Operation> operations) {
         this.leader = leader;
-        this.memory = memory;
+        memory = host.getMarketMemory();
         requiredBytes = memory.usedBytes();
-        addedBytesByIndex = needsState(operations)
+        maxTrancheCount = operations.stream().anyMatch(OperationProto.Operation::hasPublishSupply)
+                ? computeMaxTrancheCount(host.countMarkets())
+                : Limits.MAX_TRANCHES_PER_SLOT;
+        growthsByIndex = needsState(operations)
                 ? leader.getState()
                         .query(view -> operations.stream()
-                                .mapToLong(operation -> estimateAddedBytes(view.queries(), operation))
-                                .toArray())
-                : new long[operations.size()];
+                                .map(operation -> prepareEstimate(view.queries(), operation))
+                                .toList())
+                : Collections.nCopies(operations.size(), () -> Growth.NONE);
+    }
+
+    private long computeMaxTrancheCount(int marketCount) {
+        long trancheBytes = Math.max(1, marketCount)
+                * MemoryModel.estimateTrancheBytes(leader.getState().getParameters());
+        return Math.max(UNCONDITIONAL_TRANCHE_COUNT, memory.getCurveLimitBytes() / trancheBytes);
     }
 
     /** Returns whether the constructor blocks on the shard's state. */
@@ -35,35 +65,73 @@ final class MemoryAdmission {
                 .anyMatch(operation -> operation.hasAddMarket()
                         || operation.hasEnrolDevices()
                         || operation.hasSetBaseLoad()
+                        || operation.hasSetLimit()
                         || operation.hasPublishSupply());
     }
 
-    Optional<String> findRefusal(int index, OperationProto.Operation operation) {
-        long addedBytes = addedBytesByIndex[index];
-        if (addedBytes == 0) {
-            return Optional.empty();
-        }
-        requiredBytes += addedBytes;
-        if (operation.hasAddMarket()) {
-            return describeRefusal(
-                    requiredBytes > memory.limitBytes()
-                            || leader.getReplica().getMemoryState() == MemoryState.MEMORY_CRITICAL,
-                    "markets");
-        }
-        return describeRefusal(
-                requiredBytes > memory.getEnrolmentLimitBytes()
-                        || leader.getReplica().getMemoryState() != MemoryState.MEMORY_OK,
-                operation.hasEnrolDevices()
-                        ? "devices"
-                        : (operation.hasPublishSupply() ? "supply" : "base load") + " beyond the next week");
+    /** Returns the scheduled limits of a market after the operations so far, or 0 if the request sets none there. */
+    int countLimits(String marketId) {
+        LimitProjection limits = limitsByMarketId.get(marketId);
+        return limits == null ? 0 : limits.getEntryCount();
     }
 
-    private static long estimateAddedBytes(ShardQueries queries, OperationProto.Operation operation) {
+    /** Must be called once for each operation, in the order of the request. */
+    Optional<String> findRefusal(int index, OperationProto.Operation operation) {
+        Growth growth = growthsByIndex.get(index).get();
+        if (growth.equals(Growth.NONE)) {
+            return Optional.empty();
+        }
+        requiredBytes += growth.bytes + growth.nearTermBytes;
+        if (operation.hasAddMarket()) {
+            return describeRefusal(exceedsLimit(memory.limitBytes(), MemoryState.MEMORY_CRITICAL), "markets");
+        }
+        if (operation.getPublishSupply().getSlotsList().stream()
+                .anyMatch(slot -> slot.getTranchesCount() > maxTrancheCount)) {
+            return describeRefusal(true, "than " + maxTrancheCount + " tranches in a slot");
+        }
+        String subject =
+                operation.hasSetLimit() ? "scheduled limits" : operation.hasPublishSupply() ? "supply" : "base load";
+        if (growth.bytes == 0) {
+            return describeRefusal(exceedsLimit(memory.getOperatorLimitBytes(), MemoryState.MEMORY_EXHAUSTED), subject);
+        }
+        return describeRefusal(
+                exceedsLimit(memory.getEnrolmentLimitBytes(), MemoryState.MEMORY_LOW),
+                operation.hasEnrolDevices() ? "devices" : subject + " beyond the next week");
+    }
+
+    /** {@code state} is the one that any node of the shard reports from its own {@code limitBytes} on. */
+    private boolean exceedsLimit(long limitBytes, MemoryState state) {
+        return requiredBytes > limitBytes
+                || leader.getReplica().getMemoryState().compareTo(state) >= 0;
+    }
+
+    /** An invalid operation adds nothing. The shard reports the error when it reaches the operation. */
+    private Supplier<Growth> prepareEstimate(ShardQueries queries, OperationProto.Operation message) {
         try {
-            return queries.estimateAddedBytes(OperationCodec.decode(operation));
+            Operation operation = OperationCodec.decode(message);
+            if (operation instanceof Operation.SetLimit limit) {
+                LimitProjection limits =
+                        limitsByMarketId.computeIfAbsent(limit.marketId(), queries::createLimitProjection);
+                long nowMillis = queries.getMarketMillis();
+                return () -> projectLimit(limits, limit, nowMillis);
+            }
+            Growth growth = new Growth(
+                    queries.estimateAddedBytes(operation),
+                    operation instanceof Operation.PublishSupply supply ? queries.estimateNearTermBytes(supply) : 0);
+            return () -> growth;
         } catch (InvalidInputException exception) {
-            // The shard reports the error when it reaches the operation.
-            return 0;
+            return () -> Growth.NONE;
+        }
+    }
+
+    private static Growth projectLimit(LimitProjection limits, Operation.SetLimit limit, long nowMillis) {
+        try {
+            long bytes = MemoryModel.SCHEDULED_LIMIT_BYTES * limits.addLimits(limit.listLimits(), limit.replace());
+            return MemoryModel.isBeyondNextWeek(limit.startMillis(), nowMillis)
+                    ? new Growth(bytes, 0)
+                    : new Growth(0, bytes);
+        } catch (InvalidInputException exception) {
+            return Growth.NONE;
         }
     }
 

@@ -97,8 +97,12 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             List<OperationProto.Operation> operations,
             EnrolmentGuard.Locations locations) {
         OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
-        MemoryAdmission admission = new MemoryAdmission(leader, host.getMarketMemory(), operations);
+        MemoryAdmission admission = new MemoryAdmission(leader, host, operations);
+        OperationBudget budget = new OperationBudget(leader.getState().getParameters());
         for (OperationProto.Operation operation : operations) {
+            if (!budget.tryAdd(operation, admission.countLimits(operation.getMarketId()))) {
+                break;
+            }
             Optional<String> error = findDuplicate(leader, operation, locations)
                     .or(() -> findDuplicateStart(operation))
                     .or(() -> admission.findRefusal(batch.getOperationsCount(), operation));
@@ -110,7 +114,19 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             }
             batch.addOperations(addDefaults(operation).toByteString());
         }
-        return offerBatch(leader, batch.build());
+        return offerBatch(leader, batch.build()).thenApply(response -> markIfTruncated(response, operations.size()));
+    }
+
+    /** A repeat gets the stored count of the first attempt, whose batch may have been shorter than its own. */
+    private static ApplyOperationsResponse markIfTruncated(ApplyOperationsResponse response, int operationCount) {
+        return response.getAppliedCount() < operationCount
+                        && response.getError().isEmpty()
+                ? response.toBuilder()
+                        .setTruncated(true)
+                        .setError("the request would stall the shard; send the operations from index "
+                                + response.getAppliedCount() + " in a new request")
+                        .build()
+                : response;
     }
 
     /** Returns the error for a device or home of {@code operation} that another shard holds. */

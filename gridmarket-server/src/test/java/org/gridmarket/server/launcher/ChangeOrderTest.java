@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
@@ -112,6 +113,18 @@ class ChangeOrderTest {
     static void stopCluster() throws Exception {
         operator.close();
         cluster.close();
+    }
+
+    @Test
+    void clientSendsTheRestOfATruncatedRequestInOrder() {
+        int count = 4000;
+        operator.getOperations()
+                .applyAll(IntStream.rangeClosed(1, count)
+                        .mapToObj(watts -> new Operation.SetMargin(FEEDER_ID, watts))
+                        .toList())
+                .join();
+
+        assertThat(Setting.MARGIN.readValue()).isEqualTo(count);
     }
 
     @ParameterizedTest
