@@ -16,6 +16,10 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `PriorityBudgetTest` | Removed with its class. `SequencerTest.leavesMostOfTheCoreToALaggingFollowerWithoutDelayingTicks` covers the new mechanism | Stricter on quote age and latency. Weaker in that the new test does not check that full throughput returns after the lag, or how `ShardReplica` computes the lag |
 | `ChangeLedgerTest`, the two tests of 0.1.0 records | The records have a client id and an applied count, as 0.1.0 stored them | Weaker for loads: only a first load must be recognized, so a repeated load's rows count as an operator's. Stricter for operators: an added feeder and a batch of forecasts must stay protected |
 
+The first two rows are resolved. `FillPriceLog` records the better tranche price from the curve that the feeder holds at the trade, and none for an amount
+with a rent or a margin. An order that lost its fills before their start excuses nothing. Three cases in `ProgressCheckerTest` must not be excused, and
+the inferred prices excused all three. That class runs seed 6591 again. Its trades have shifted, so it also runs 4162, the only one of seeds 1 to 9,000 that needed the rule.
+
 ## Stricter
 
 | Check | Change | Verdict |
@@ -45,7 +49,10 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `GoldenSnapshotTest`, `ReliefLockTest`, `ClusterBackupTest`, `TokenReachTest`, `DivergedLeaderTest`, `DivergenceDetectorTest`, `MassEventTest.largeBookWithoutHeadroomCrossesInSteps` | Helpers extracted for new tests | As strict: same inputs and assertions |
 | `TestGrid`, `NodeModel`, `SimulatedCluster`, `UnreplicatedShard`, `Replay` | They record or report more | As strict: the defaults are unchanged |
 
-## Open
+## `SlotTrades`
 
-`SlotTrades.canNetToZero` searches subsets of fills, and does not end in useful time for some seeds. On `5c17b62b`, seeds 2,500 to 7,499 of
-`MoneyPropertiesTest` passed. The runs of seeds 0 to 2,499 and 7,500 to 9,999 were stopped in that method after 23 minutes, without a result.
+`canNetToZero` kept the sums of subsets in a hash set, and did not end in useful time for some seeds. With a bit set, seeds 0 to 9,999 of
+`MoneyPropertiesTest` passed. The slow seeds showed a [bug](bug-relief-for-a-rounded-wh.md).
+
+The bound after a timeout stays loose. Without it, 51 of 2,000 seeds fail. The exact price depends on which balancing rounds had reached the feeder,
+which the events do not show.

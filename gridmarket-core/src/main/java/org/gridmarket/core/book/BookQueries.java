@@ -55,7 +55,8 @@ public final class BookQueries {
                 devices.getNextCommandSequence(device),
                 devices.getLastEventSequence(device),
                 devices.getLastPosition(device),
-                liveOrders);
+                liveOrders,
+                book.trimmedFills.listFills(device, book.horizon.getClock().getMarketMillis()));
     }
 
     private DeviceDetail.Order describeOrder(int order) {
@@ -92,7 +93,7 @@ public final class BookQueries {
         book.readSchedule(order);
         evaluator.loadOrder(order, Command.NO_QUOTE, false);
         List<Explanation.Slot> slots = IntStream.range(book.getFirstSlot(order), book.getEndSlot(order))
-                .mapToObj(slot -> explainSlot(order, slot, evaluator.evaluateSlot(slot, deferred)))
+                .mapToObj(slot -> explainSlot(order, slot, evaluator.explainSlot(slot, deferred)))
                 .toList();
         return new Explanation(
                 book.feederId,
