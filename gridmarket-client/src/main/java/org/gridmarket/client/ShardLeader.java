@@ -113,12 +113,16 @@ final class ShardLeader implements Target {
                 new UnaryRequest<>(probe.token(), TradingServiceGrpc.getGetLeaderMethod(), request),
                 PROBE_TIMEOUT_NANOS,
                 response -> {
-                    expireProbe(probe);
+                    expireProbe(
+                            probe,
+                            response.getTerm() == 0
+                                    && response.getLeaderNodeId()
+                                            .equals(probe.node().id()));
                     adoptClaim(probe.node(), response);
                     recordConfirmation(probe.node(), response);
                 },
                 status -> {
-                    expireProbe(probe);
+                    expireProbe(probe, /* isElected= */ false);
                     if (status.getCode() == Status.Code.UNAUTHENTICATED) {
                         onRejection.accept(status);
                     } else if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
@@ -134,17 +138,24 @@ final class ShardLeader implements Target {
         lastSearchNanos = nowNanos;
     }
 
-    /** Returns the wait between two probes of one replica, after a search of {@code outageNanos} has found no leader. */
-    static long computeProbeIntervalNanos(long outageNanos) {
+    /**
+     * Returns the wait between two probes of one replica, after a search of {@code outageNanos} has found no leader.
+     *
+     * @param isElected whether the replica has won the election, and serves once it has applied its log
+     */
+    static long computeProbeIntervalNanos(long outageNanos, boolean isElected) {
+        if (isElected && outageNanos < BACKOFF_START_NANOS) {
+            return FAST_PROBE_INTERVAL_NANOS;
+        }
         long backoffNanos = (outageNanos - BACKOFF_START_NANOS) / OUTAGE_TO_INTERVAL_RATIO;
         return Math.max(PROBE_INTERVAL_NANOS, Math.min(MAX_PROBE_INTERVAL_NANOS, backoffNanos));
     }
 
-    private void expireProbe(Probe probe) {
+    private void expireProbe(Probe probe, boolean isElected) {
         long nowNanos = System.nanoTime();
         long intervalNanos = nowNanos - failureNanos < FAST_SEARCH_NANOS
                 ? FAST_PROBE_INTERVAL_NANOS
-                : computeProbeIntervalNanos(nowNanos - outageStartNanos);
+                : computeProbeIntervalNanos(nowNanos - outageStartNanos, isElected);
         routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
     }
 

@@ -61,14 +61,20 @@ class ShardLeaderTest {
 
     @Test
     void probesOftenDuringAFailoverAndRarelyDuringALongOutage() {
-        assertThat(countProbes(3)).isGreaterThanOrEqualTo(40);
-        assertThat(countProbes(90) - countProbes(30)).isBetween(29, 31);
+        assertThat(countProbes(3, false)).isGreaterThanOrEqualTo(40);
+        assertThat(countProbes(90, false) - countProbes(30, false)).isBetween(29, 31);
     }
 
-    private static int countProbes(int outageSeconds) {
+    @Test
+    void probesAnElectedReplicaMoreOftenOnlyDuringAFailover() {
+        assertThat(countProbes(3, true)).isGreaterThanOrEqualTo(200);
+        assertThat(countProbes(90, true) - countProbes(30, true)).isBetween(29, 31);
+    }
+
+    private static int countProbes(int outageSeconds, boolean isElected) {
         int probeCount = 0;
         for (long nanos = 0; nanos < TimeUnit.SECONDS.toNanos(outageSeconds); probeCount++) {
-            nanos += ShardLeader.computeProbeIntervalNanos(nanos);
+            nanos += ShardLeader.computeProbeIntervalNanos(nanos, isElected);
         }
         return probeCount;
     }
