@@ -141,9 +141,7 @@ final class LeadershipTransfers {
 
     private void recordReport(String followerId, ProbeReport report) {
         Progress follower = new Progress(
-                Math.min(report.getLastLogIndex(), report.getAppliedIndex()),
-                report.getApplyNanos(),
-                report.getApplyCostNanos());
+                report.getLastLogIndex(), report.getAppliedIndex(), report.getApplyNanos(), report.getApplyCostNanos());
         detector.recordFollower(followerId, follower, getProgress(), System.nanoTime());
         reportsByFollowerId.put(followerId, report);
         compareWithFollower(followerId, report);
@@ -200,7 +198,8 @@ final class LeadershipTransfers {
 
     private Progress getProgress() {
         return new Progress(
-                Math.min(context.storage().getLastPosition().index(), driver.readAppliedIndex()),
+                context.storage().getLastPosition().index(),
+                driver.readAppliedIndex(),
                 driver.getApplyNanos(),
                 driver.getApplyCostNanos());
     }

@@ -12,6 +12,8 @@ import java.util.TreeMap;
  *
  * <ul>
  *   <li>Lag: the leader has not completed an entry that the follower had completed {@code maxLag} ago.
+ *   <li>Blocked writes: the leader has neither stored nor applied an entry that the follower had stored {@code maxLag} ago, and
+ *       the follower has applied at least as much. This does not wait for the follower's next batch of committed entries.
  *   <li>Saturation: the leader's apply thread is busy, and the follower keeps up in a fraction of that time. Such a leader
  *       need not lag, because it proposes only what it can apply, and its clients queue instead.
  *   <li>Slow machine: the leader keeps up, but a herd would saturate it, and for a long time the follower has been much faster.
@@ -39,7 +41,7 @@ final class SlowLeaderDetector {
 
     private final long maxLagNanos;
     private final Map<String, NavigableMap<Long, Comparison>> comparisonsByFollowerId = new HashMap<>();
-    private Progress previous = new Progress(0, 0, 0);
+    private Progress previous = new Progress(0, 0, 0, 0);
     private long previousLastIndex;
     private long previousNanos;
     private Progress intervalStart = previous;
@@ -48,12 +50,17 @@ final class SlowLeaderDetector {
     /**
      * A replica's counters at one instant.
      *
-     * @param completedIndex the last entry that is both durable and applied
+     * @param storedIndex the last durable entry
      * @param applyNanos the total elapsed time inside the state machine, including the present entry
      * @param costNanos the CPU time of the applied entries, divided by the {@link CoreAvailability}. Unlike {@code applyNanos},
      *     it does not depend on the thread's priority, and it rises before the replica needs its whole share of the core
      */
-    record Progress(long completedIndex, long applyNanos, long costNanos) {}
+    record Progress(long storedIndex, long appliedIndex, long applyNanos, long costNanos) {
+        /** Returns the last entry that is both durable and applied. */
+        long completedIndex() {
+            return Math.min(storedIndex, appliedIndex);
+        }
+    }
 
     private record Comparison(Progress leader, Progress follower) {}
 
@@ -95,11 +102,15 @@ final class SlowLeaderDetector {
         if (lagStart == null) {
             return false;
         }
-        if (lagStart.getValue().follower().completedIndex() > leader.completedIndex()
+        Map.Entry<Long, Comparison> end = comparisons.lastEntry();
+        Progress follower = lagStart.getValue().follower();
+        boolean areWritesBlocked = follower.storedIndex() > Math.max(leader.storedIndex(), leader.appliedIndex())
+                && end.getValue().follower().appliedIndex() >= leader.appliedIndex();
+        if (follower.completedIndex() > leader.completedIndex()
+                || areWritesBlocked
                 || (!isInBackoff && isMachineSlow(history))) {
             return true;
         }
-        Map.Entry<Long, Comparison> end = comparisons.lastEntry();
         Map.Entry<Long, Comparison> start = comparisons.floorEntry(end.getKey() - SATURATION_WINDOW * windowNanos);
         return start != null
                 && isSaturated(start.getValue().leader(), end.getValue().leader(), end.getKey() - start.getKey())

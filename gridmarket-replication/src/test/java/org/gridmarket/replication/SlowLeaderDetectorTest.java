@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("UnnecessaryLambda") // The constants are test data.
 class SlowLeaderDetectorTest {
     private static final LongFunction<Progress> BLOCKED = millis -> createProgress(0, millis);
+    private static final LongFunction<Progress> STORING = millis -> new Progress(millis / 20, 0, 0, 0);
     private static final LongFunction<Progress> SATURATED = millis -> createProgress(millis / 20, millis);
 
     /** Applies entries four times a second, in a twentieth of the time. */
@@ -31,6 +32,24 @@ class SlowLeaderDetectorTest {
     void detectsSlowDiskWithIdleApplyThread() {
         assertThat(findDetectionMillis(millis -> createProgress(0, 0), HEALTHY_FOLLOWER, false))
                 .hasValue(700L);
+    }
+
+    @Test
+    void detectsBlockedWritesBeforeTheFollowerAppliesItsEntries() {
+        assertThat(findDetectionMillis(BLOCKED, STORING, false)).hasValue(500L);
+    }
+
+    @Test
+    void ignoresUnappliedEntriesOfAFollowerWhileTheLeaderStoresOrAppliesThem() {
+        assertThat(findDetectionMillis(STORING, STORING, false)).isEmpty();
+        assertThat(findDetectionMillis(millis -> new Progress(0, millis / 20, 0, 0), STORING, false))
+                .isEmpty();
+    }
+
+    @Test
+    void ignoresFollowerThatHasAppliedLessThanTheBlockedLeader() {
+        assertThat(findDetectionMillis(millis -> new Progress(50, 50, 0, 0), STORING, false))
+                .isEmpty();
     }
 
     @Test
@@ -120,7 +139,7 @@ class SlowLeaderDetectorTest {
 
     private static Progress createProgress(long completedIndex, long applyMillis) {
         long applyNanos = TimeUnit.MILLISECONDS.toNanos(applyMillis);
-        return new Progress(completedIndex, applyNanos, applyNanos);
+        return new Progress(completedIndex, completedIndex, applyNanos, applyNanos);
     }
 
     /** Compares every sample, which is the case most prone to a false detection. */
