@@ -89,6 +89,7 @@ public final class UnreplicatedShard implements AutoCloseable {
     private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
         return new ShardState(
                 EntryApplier.load(snapshot, new SkippedInputs(), observer),
-                new History(directory.resolve("history"), SEGMENT_BYTES));
+                new History(directory.resolve("history"), SEGMENT_BYTES),
+                SnapshotFile.readDecisionIndex(snapshot));
     }
 }

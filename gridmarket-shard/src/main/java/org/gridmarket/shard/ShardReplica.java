@@ -333,7 +333,10 @@ public final class ShardReplica {
                 skippedInputs.save(skippedInputsFile);
             }
             node.clock().observeStamp(applier.getView().queries().getMarketMillis());
-            state = new ShardState(applier, new History(historyDirectory, historySegmentBytes));
+            state = new ShardState(
+                    applier,
+                    new History(historyDirectory, historySegmentBytes),
+                    SnapshotFile.readDecisionIndex(snapshot));
             if (snapshot != null && isStandby()) {
                 divergenceDetector.recordCopiedState(
                         applier.getView().queries().listMarketIds().size());

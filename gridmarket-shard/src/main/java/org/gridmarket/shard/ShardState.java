@@ -13,6 +13,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.handoff.ShardHandoff;
+import org.gridmarket.shard.history.DecisionIndex;
 import org.gridmarket.shard.history.DeviceHistory;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.SegmentCompressor;
@@ -28,6 +29,7 @@ public final class ShardState {
 
     private final History history;
     private final DeviceHistory deviceHistory;
+    private final DecisionIndex decisionIndex;
     private final SegmentCompressor compressor;
     private final ShardHandoff handoff;
     private @Nullable EntryApplier applier;
@@ -38,7 +40,7 @@ public final class ShardState {
     private long nextEstimateNanos;
     private long admittedBytes;
 
-    ShardState(EntryApplier applier, History history) {
+    ShardState(EntryApplier applier, History history, DecisionIndex decisionIndex) {
         this.applier = applier;
         this.handoff = applier.getView().handoff();
         this.parameters = applier.getView().queries().getParameters();
@@ -46,7 +48,8 @@ public final class ShardState {
         this.recoveryCount = applier.getRecoveryCount();
         this.history = history;
         this.compressor = new SegmentCompressor(history);
-        this.deviceHistory = new DeviceHistory(history, this::getEpochs);
+        this.decisionIndex = decisionIndex;
+        this.deviceHistory = new DeviceHistory(history, this::getEpochs, decisionIndex);
         estimateMemory(applier);
     }
 
@@ -109,6 +112,10 @@ public final class ShardState {
         return Math.max(history.readExpiredBeforeMillis(), handoff.getExpiredBeforeMillis());
     }
 
+    DecisionIndex getDecisionIndex() {
+        return decisionIndex;
+    }
+
     SegmentCompressor getCompressor() {
         return compressor;
     }
@@ -153,6 +160,7 @@ public final class ShardState {
             epochs = current.getEpochs();
             recoveryCount = current.getRecoveryCount();
             history.append(outcome.records());
+            decisionIndex.addRecords(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
             }

@@ -10,8 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.gridmarket.protocol.v1.log.DecisionIndexState;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.storage.DirectFiles;
+import org.gridmarket.shard.history.DecisionIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state file of a snapshot: length-prefixed chunks, of which the first is the {@link SnapshotHeader} and the last
@@ -55,6 +59,14 @@ final class SnapshotFile {
         } catch (UncheckedIOException exception) {
             throw new IOException("cannot read snapshot " + file, exception);
         }
+    }
+
+    /** Returns the index in {@code snapshot}, or for null an empty one. */
+    static DecisionIndex readDecisionIndex(@Nullable SnapshotSource snapshot) throws IOException {
+        return new DecisionIndex(
+                snapshot == null
+                        ? DecisionIndexState.getDefaultInstance()
+                        : read(snapshot.getDirectory(), (header, chunks) -> header.getDecisionIndex()));
     }
 
     private static ByteBuffer readChunk(DataInputStream input) {

@@ -51,7 +51,10 @@ final class SnapshotWriter implements SnapshotTask {
         this.corruptionHandler = corruptionHandler;
         this.statementsFromMillis =
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
-        this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk));
+        state.getDecisionIndex().expireEntries(state.getHistory().getRetainedPosition());
+        this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
+                .setDecisionIndex(state.getDecisionIndex().captureState())
+                .build());
     }
 
     @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.HistoryReader;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A stream's later replies wait for a repeat's decision, so the cost of that read must not grow with the device's history. */
 class OldRepeatTest {
     @Test
-    @ExpectedFailure("a new leader has no cached position, and reads every later event of the device")
     void firstDecisionIsFoundWithoutReadingEveryLaterEvent(@TempDir Path directory) throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             cluster.advanceAndRestart(Duration.ZERO);

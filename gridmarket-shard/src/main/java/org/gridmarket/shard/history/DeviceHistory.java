@@ -9,12 +9,14 @@ import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.log.IndexedDecision;
 
 /**
  * Finds a device's events by following their chain back from the last. It reads the disk, and is thread-safe.
  *
  * <p>A walk caches the position of every {@value #STRIDE}th event and decision that it passes. Paging through a long
- * chain, or repeating many commands of one device, therefore takes linear and not quadratic time.
+ * chain, or repeating many commands of one device, therefore takes linear and not quadratic time. The first walk to a
+ * decision skips the later events through the {@link DecisionIndex}.
  */
 public final class DeviceHistory {
     private static final int STRIDE = 16;
@@ -22,6 +24,7 @@ public final class DeviceHistory {
 
     private final History history;
     private final Supplier<HistoryEpochs> epochs;
+    private final DecisionIndex decisionIndex;
     private final Cache<Key, Long> cachedPositions =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_POSITIONS).build();
 
@@ -37,7 +40,8 @@ public final class DeviceHistory {
         T runFrom(long position) throws IOException;
     }
 
-    public DeviceHistory(History history, Supplier<HistoryEpochs> epochs) {
+    public DeviceHistory(History history, Supplier<HistoryEpochs> epochs, DecisionIndex decisionIndex) {
+        this.decisionIndex = decisionIndex;
         this.epochs = epochs;
         this.history = history;
     }
@@ -119,6 +123,9 @@ public final class DeviceHistory {
     }
 
     private long seekSequence(HistoryReader reader, Key target, long fromPosition) throws IOException {
+        IndexedDecision indexed = target.numbering() == Numbering.COMMAND
+                ? decisionIndex.findCeiling(target.deviceId(), target.sequence())
+                : null;
         long position = fromPosition;
         while (true) {
             seekEvent(reader, position);
@@ -132,7 +139,13 @@ public final class DeviceHistory {
             if (sequence == target.sequence()) {
                 return position;
             }
-            position = reader.getPreviousPosition();
+            // An entry beyond the end of this chain belongs to another one, such as the copy of an aborted move.
+            if (indexed != null && indexed.getCommandSequence() < sequence) {
+                position = indexed.getPosition();
+                indexed = null;
+            } else {
+                position = reader.getPreviousPosition();
+            }
         }
     }
 }
