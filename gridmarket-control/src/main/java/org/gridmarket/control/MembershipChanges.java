@@ -4,6 +4,7 @@ import com.google.common.net.InternetDomainName;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -66,7 +67,8 @@ public final class MembershipChanges {
 
     /**
      * Repeats the additions, replacements and removals of nodes that a recovery of the control shard has lost, because the other
-     * cells' Raft groups have executed them. The recovered cell keeps its assignment, which has the survivor.
+     * cells' Raft groups have executed them. In the recovered cell only removed nodes are replaced. Such a node retires
+     * before it is removed, because it may be the survivor or have rejoined.
      *
      * @param lostView the view that a node had before the recovery
      */
@@ -79,19 +81,42 @@ public final class MembershipChanges {
         ControlChange.Builder change =
                 ControlChanges.startChange(view).setRecoveredMembershipVersion(lostView.getVersion());
         List<String> recoveredNodeIds = view.getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID);
+        List<String> removedIds = lostView.getState().getRemovedMemberIdsList();
         for (ShardAssignment lost : lostView.getState().getShardsList()) {
             ShardAssignment shard = view.getShard(lost.getId());
             if (shard.getReplicaNodeIdsCount() == 0) {
                 change.addShards(lost);
             } else if (Collections.disjoint(shard.getReplicaNodeIdsList(), recoveredNodeIds)) {
                 change.addShards(assignNodes(shard, listTargetIds(lost), lost.getRetiringNodeIdsList()));
+            } else {
+                change.addShards(replaceRemovedNodes(shard, lost, removedIds));
             }
         }
-        lostView.getState().getRemovedMemberIdsList().stream()
-                .filter(id -> !recoveredNodeIds.contains(id)
-                        && !view.getState().getRemovedMemberIdsList().contains(id))
-                .forEach(change::addRemovedMemberIds);
+        for (String nodeId : removedIds) {
+            if (recoveredNodeIds.contains(nodeId)) {
+                change.addMembers(requireMember(view, nodeId).toBuilder().setRemovalPending(true));
+            } else if (!view.getState().getRemovedMemberIdsList().contains(nodeId)) {
+                change.addRemovedMemberIds(nodeId);
+            }
+        }
         return change.addAllMembers(lostView.getState().getMembersList()).build();
+    }
+
+    /** Takes the successors from {@code lost} in the order of their ids, so that every shard of a cell gets the same nodes. */
+    private static ShardAssignment replaceRemovedNodes(
+            ShardAssignment shard, ShardAssignment lost, List<String> removedIds) {
+        List<String> targetIds = listTargetIds(shard);
+        Iterator<String> successorIds = listTargetIds(lost).stream()
+                .filter(id -> !targetIds.contains(id))
+                .sorted()
+                .iterator();
+        ShardAssignment replaced = shard;
+        for (String nodeId : removedIds) {
+            if (targetIds.contains(nodeId)) {
+                replaced = replaceReplica(replaced, nodeId, successorIds.next());
+            }
+        }
+        return replaced;
     }
 
     /** Returns whether {@code change} adds a node, begins to replace one or removes one. */
@@ -202,14 +227,20 @@ public final class MembershipChanges {
         return change.build();
     }
 
-    /** Unassigns the retiring nodes of {@code shard}, unless its assignment has changed meanwhile. */
+    /** Unassigns the retiring nodes of {@code shard}, unless its assignment has changed meanwhile. It also completes their pending removals. */
     static ControlChange finishReplacement(ControlView view, ShardAssignment shard) {
         if (shard.getRetiringNodeIdsCount() == 0
                 || !view.getShard(shard.getId()).equals(shard)) {
             return ControlChanges.NONE;
         }
+        List<String> removedIds = shard.getRetiringNodeIdsList().stream()
+                .filter(id ->
+                        isRemovalPending(view, id) && view.listShardsOfNode(id).size() == 1)
+                .toList();
         return ControlChanges.startChange(view)
                 .addShards(assignNodes(shard, listTargetIds(shard), List.of()))
+                .addAllRemovedMemberIds(removedIds)
+                .setRecoveredMembershipVersion(view.getState().getRecoveredMembershipVersion())
                 .build();
     }
 
@@ -244,8 +275,13 @@ public final class MembershipChanges {
         Set<String> assignedIds = new HashSet<>();
         view.getState().getShardsList().forEach(shard -> assignedIds.addAll(listTargetIds(shard)));
         return view.getNodeIds().stream()
-                .filter(id -> !assignedIds.contains(id))
+                .filter(id -> !assignedIds.contains(id) && !isRemovalPending(view, id))
                 .toList();
+    }
+
+    private static boolean isRemovalPending(ControlView view, String nodeId) {
+        Member member = view.findMember(nodeId);
+        return member != null && member.getRemovalPending();
     }
 
     private static ShardAssignment replaceReplica(ShardAssignment shard, String nodeId, String spareId) {

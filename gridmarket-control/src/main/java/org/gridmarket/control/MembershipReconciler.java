@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -57,13 +58,16 @@ final class MembershipReconciler {
                 .collect(Collectors.toSet());
         boolean complete = readyIds.equals(targetIds);
         // After a forced recovery the group has one member, and a second copy should not wait for the third.
-        boolean grows = readyIds.containsAll(memberIds) && readyIds.size() > memberIds.size();
+        Set<String> newIds = complete ? readyIds : Set.copyOf(Sets.union(readyIds, memberIds));
+        boolean grows = shard.getReplicaNodeIdsList().containsAll(memberIds)
+                && memberIds.size() < newIds.size()
+                && newIds.size() <= targetIds.size();
         // An outdated assignment, or a read from an earlier term, could undo another leader's change.
         if ((complete || grows)
                 && proposer.readLatestView().getShard(shard.getId()).equals(shard)
                 && log.getStatus().term() == status.term()) {
-            LOGGER.info("Changing the members of shard {} from {} to {}", shard.getId(), memberIds, readyIds);
-            changesByShardId.put(shard.getId(), new RunningChange(shard, complete, log.changeMembers(readyIds)));
+            LOGGER.info("Changing the members of shard {} from {} to {}", shard.getId(), memberIds, newIds);
+            changesByShardId.put(shard.getId(), new RunningChange(shard, complete, log.changeMembers(newIds)));
         }
     }
 

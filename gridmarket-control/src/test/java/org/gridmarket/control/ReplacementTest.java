@@ -11,6 +11,7 @@ import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,35 @@ class ReplacementTest {
         assertThat(second.applyChange(MembershipChanges.finishReplacement(second, second.getShard(1)))
                         .getReplicaNodeIds(1))
                 .containsExactly("a", "b", "e");
+    }
+
+    @Test
+    void nodeWhoseRemovalWasLostRetiresAndIsNoSpare() {
+        ControlView drained =
+                finishReplacements(VIEW.applyChange(MembershipChanges.replaceNode(VIEW, "c", "d"::equals)));
+        ControlView lost = drained.applyChange(MembershipChanges.removeNode(drained, "c"));
+        ControlView recovered = new ControlView(VIEW.getState().toBuilder()
+                .setVersion(1L << Integer.SIZE)
+                .setRecoveredMembershipVersion(VIEW.getVersion())
+                .build());
+
+        ControlView restored = recovered.applyChange(MembershipChanges.restoreMembership(recovered, lost));
+
+        assertThat(restored.getReplicaNodeIds(1)).containsExactly("a", "b", "d", "c");
+        assertThat(restored.getNodeIds()).contains("c");
+        assertThat(MembershipChanges.listSpareIds(restored)).containsExactly("e");
+        ControlState finished = finishReplacements(restored).getState();
+        assertThat(finished.getShardsList()).isEqualTo(lost.getState().getShardsList());
+        assertThat(finished.getMembersList()).isEqualTo(lost.getState().getMembersList());
+        assertThat(finished.getRemovedMemberIdsList()).containsExactly("c");
+    }
+
+    private static ControlView finishReplacements(ControlView start) {
+        ControlView view = start;
+        for (ShardAssignment shard : start.getState().getShardsList()) {
+            view = view.applyChange(MembershipChanges.finishReplacement(view, shard));
+        }
+        return view;
     }
 
     @Test

@@ -3,17 +3,22 @@ package org.gridmarket.server.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.server.node.NodeBundle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +99,46 @@ class LostCellTest {
     }
 
     @Test
+    void recoveryThatMissedARemovalInItsOwnCellRepeatsThatRemoval(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            maintenance.setReplacementDelay(0);
+            // A drain needs every node of its cell, so the survivor misses it by getting an old disk back.
+            NodeBundle survivor = files.readBundles().get(0);
+            Path oldDisk = directory.resolve("old-disk");
+            cluster.stopNode("node-1");
+            copyDirectory(survivor.getDataDirectory(), oldDisk);
+            cluster.startNode("node-1");
+            maintenance.drainNode("node-3");
+            cluster.stopNode("node-3");
+            maintenance.removeNode(files, "node-3");
+            ControlState expected = maintenance.readState();
+            cluster.stopNode("node-2");
+            cluster.stopNode("node-4");
+            cluster.stopNode("node-1");
+            DurableFiles.deleteRecursively(survivor.getDataDirectory());
+            Files.move(oldDisk, survivor.getDataDirectory());
+
+            new DataDirectory(survivor).forceRecovery();
+            startNodes(cluster, List.of("node-1", "node-2", "node-4"));
+
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(
+                            () -> new ControlView(maintenance.readState()),
+                            view -> view.hasRecovered() && view.findMember("node-3") == null);
+            cluster.awaitHealthy();
+            ControlState state = maintenance.readState();
+            assertThat(state.getShardsList()).isEqualTo(expected.getShardsList());
+            assertThat(state.getMembersList()).isEqualTo(expected.getMembersList());
+            assertThat(state.getRemovedMemberIdsList()).containsExactly("node-3");
+            TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "after"));
+        }
+    }
+
+    @Test
     void firstMoveOfAMarketIsRetriedUntilItsCellReturns(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(
@@ -121,6 +166,14 @@ class LostCellTest {
             startNodes(cluster, NEW_NODE_IDS);
 
             assertThat(start.get().getDestinationShardId()).isEqualTo(1);
+        }
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
         }
     }
 
