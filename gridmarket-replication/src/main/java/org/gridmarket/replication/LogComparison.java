@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.gridmarket.replication.storage.CorruptDataException;
@@ -16,9 +19,25 @@ import org.gridmarket.replication.storage.StoredSnapshot;
 public final class LogComparison {
     private LogComparison() {}
 
-    /** One replica's log. A digest holds the entry's term in its high half and its checksum in its low half. */
+    /**
+     * One replica's log. A digest holds the entry's term in its high half and its checksum in its low half.
+     *
+     * @param termStartIndex the first entry of the last term that has a state machine's entry, or 0. A leader proposes none until
+     *     that first entry has committed
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    private record DigestedLog(Path directory, long firstIndex, long snapshotIndex, long[] digests) {
+    private record DigestedLog(
+            Path directory,
+            long firstIndex,
+            long snapshotIndex,
+            long termStartIndex,
+            int recoveryCount,
+            long[] digests) {
+        /** Returns an index up to which {@code other} cannot have committed different entries. A forced recovery can lose a whole term. */
+        long getCommittedIndex(DigestedLog other) {
+            return Math.max(snapshotIndex, recoveryCount == other.recoveryCount ? termStartIndex : 0);
+        }
+
         long getEndIndex() {
             return firstIndex + digests.length;
         }
@@ -54,7 +73,15 @@ public final class LogComparison {
             StoredSnapshot snapshot = storage.snapshots().getLatest();
             long firstIndex = snapshot == null ? 1 : snapshot.getBaseIndex() + 1;
             LongStream.Builder digests = LongStream.builder();
+            Map<Long, Long> startIndexesByTerm = new HashMap<>();
+            AtomicLong termStartIndex = new AtomicLong();
             storage.forEachRecord(firstIndex, record -> {
+                long startIndex =
+                        startIndexesByTerm.computeIfAbsent(record.position().term(), term -> record.getIndex());
+                // The term of the first retained entry may have started earlier.
+                if (!record.isMembership() && startIndex > firstIndex) {
+                    termStartIndex.set(startIndex);
+                }
                 CRC32C crc = new CRC32C();
                 crc.update(record.payload());
                 digests.add(record.position().term() << Integer.SIZE | crc.getValue());
@@ -63,11 +90,13 @@ public final class LogComparison {
                     directory,
                     firstIndex,
                     storage.snapshots().getLatestPosition().index(),
+                    termStartIndex.get(),
+                    ReplicaDirectories.countRecoveries(storage.getLastPosition().term()),
                     digests.build().toArray());
         }
     }
 
-    /** Checks Raft's log matching property: logs with the same term at an index are equal up to that index. So are logs whose snapshots both cover it. */
+    /** Checks Raft's log matching property: logs with the same term at an index are equal up to that index. So are logs that have both committed it. */
     private static OptionalLong findConflict(DigestedLog first, DigestedLog second) {
         OptionalLong firstDifference = OptionalLong.empty();
         long endIndex = Math.min(first.getEndIndex(), second.getEndIndex());
@@ -76,7 +105,7 @@ public final class LogComparison {
             if (differingBits != 0 && firstDifference.isEmpty()) {
                 firstDifference = OptionalLong.of(index);
             }
-            boolean isCommitted = index <= Math.min(first.snapshotIndex(), second.snapshotIndex());
+            boolean isCommitted = index <= Math.min(first.getCommittedIndex(second), second.getCommittedIndex(first));
             if ((isCommitted || differingBits >>> Integer.SIZE == 0) && firstDifference.isPresent()) {
                 return firstDifference;
             }

@@ -233,8 +233,6 @@ class AuditTest {
         try (ShardCluster cluster = new ShardCluster(otherDirectory)) {
             TestClient.loadGrid(cluster);
             cluster.awaitHistory("a", FAR_SHARD);
-            // Without a snapshot, entries of another term would be a valid uncommitted suffix.
-            cluster.takeSnapshots();
         }
         MoreFiles.deleteRecursively(getReplica(directory, "a").getLogDirectory());
         Files.move(

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
@@ -20,6 +21,10 @@ final class MoveAudit {
 
     /** The markets whose departure a forced recovery has lost, and that have not arrived yet. */
     private final Set<String> droppedMarketIds = new HashSet<>();
+
+    private final Set<Departure> departures = new HashSet<>();
+
+    private record Departure(long moveId, int shardId, String marketId) {}
 
     /** A departure or an arrival, with the digest of the events that the shard then has for the markets. */
     record Step(MarketMove move, long eventDigest) {}
@@ -57,6 +62,12 @@ final class MoveAudit {
                 departuresByMoveId.put(move.getId(), step);
             }
             for (String marketId : move.getMarketIdsList()) {
+                if (!departures.add(new Departure(move.getId(), shardId, marketId)) && move.getIsRepair()) {
+                    reportMove(
+                            move,
+                            "repairs a departure of market '" + marketId + "' that shard " + shardId
+                                    + " has already logged");
+                }
                 boolean isArrivalLost = move.getIsRepair() && !shardIdsByMarketId.containsKey(marketId);
                 if (!shardIdsByMarketId.remove(marketId, shardId) && !isArrivalLost) {
                     reportMove(move, "takes market '" + marketId + "' from a shard that does not own it");
@@ -74,7 +85,13 @@ final class MoveAudit {
                 && step.eventDigest() != UNKNOWN_DIGEST) {
             reportMove(move, "has other events on shard " + shardId + " than on its source");
         }
-        move.getMarketIdsList().forEach(marketId -> acceptCreation(shardId, marketId));
+        for (String marketId : move.getMarketIdsList()) {
+            if (move.getIsRepair() && Objects.equals(shardIdsByMarketId.get(marketId), shardId)) {
+                reportMove(
+                        move, "reinstates market '" + marketId + "' on shard " + shardId + ", which already owns it");
+            }
+            acceptCreation(shardId, marketId);
+        }
     }
 
     private void reportMove(MarketMove move, String problem) {

@@ -37,6 +37,45 @@ class MoveAuditTest {
     }
 
     @Test
+    void reportsARepeatedRepairOfADeparture() {
+        MarketMove repair = MOVE.toBuilder()
+                .setId(8)
+                .setSourceShardId(2)
+                .setDestinationShardId(3)
+                .setIsRepair(true)
+                .build();
+        audit.acceptStep(2, new MoveAudit.Step(repair, 42));
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.acceptStep(2, new MoveAudit.Step(repair, 42));
+
+        assertThat(violations.listExamples(Check.MOVES))
+                .containsExactly("move 8 repairs a departure of market 'feeder' that shard 2 has already logged");
+    }
+
+    @Test
+    void reportsARepairOfADepartureThatWasNotLost() {
+        audit.acceptStep(
+                1, new MoveAudit.Step(MOVE.toBuilder().setIsRepair(true).build(), 42));
+
+        assertThat(violations.listExamples(Check.MOVES))
+                .containsExactly("move 7 repairs a departure of market 'feeder' that shard 1 has already logged");
+    }
+
+    @Test
+    void reportsARepeatedReinstatement() {
+        MarketMove repair =
+                MOVE.toBuilder().setDestinationShardId(1).setIsRepair(true).build();
+        audit.acceptStep(1, new MoveAudit.Step(repair, 42));
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.acceptStep(1, new MoveAudit.Step(repair, 42));
+
+        assertThat(violations.listExamples(Check.MOVES))
+                .containsExactly("move 7 reinstates market 'feeder' on shard 1, which already owns it");
+    }
+
+    @Test
     void reportsEventsThatChangedInTransit() {
         audit.acceptStep(2, new MoveAudit.Step(MOVE, 43));
 
