@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.storage.RecoveryPermit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +158,17 @@ class RejoinTest extends ClusterFixture {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica(int firstRecoveryCount) throws IOException {
+        assertLaterRecoveryWins(firstRecoveryCount, Duration.ofSeconds(30));
+    }
+
+    @Test
+    @ExpectedFailure("The two survivors share only the wall clock, which orders their recoveries")
+    void laterRecoveryWinsAlthoughItsClockIsBehind() throws IOException {
+        assertLaterRecoveryWins(1, Duration.ofSeconds(-30));
+    }
+
+    /** @param clockDifference the second host's clock at its recovery, minus the first host's at the earlier one */
+    private void assertLaterRecoveryWins(int firstRecoveryCount, Duration clockDifference) throws IOException {
         startMembers();
         cluster.assertNoValueLost("a", "b", "c");
         cluster.stopNodes("a", "b", "c");
@@ -169,7 +181,7 @@ class RejoinTest extends ClusterFixture {
             cluster.stopNodes("c");
         }
         cluster.acknowledgedValues.retainAll(sharedValues);
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), firstTime.plusSeconds(30));
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), firstTime.plus(clockDifference));
         cluster.startNodes("a", "b");
         cluster.changeMembers("a", "b");
         cluster.commitValues(1);
