@@ -47,6 +47,12 @@ public final class EventSubscription extends Subscription {
     /** The last move that each shard has reached as a destination. The shard pauses until the source has caught up. */
     private final Map<Integer, MarketMove> arrivalsByShardId = new ConcurrentHashMap<>();
 
+    /** The offset at which the subscription began on each shard. */
+    private final Map<Integer, Long> startOffsetsByShardId = new ConcurrentHashMap<>();
+
+    /** The source positions of the moves that had arrived before their destination began. */
+    private final Map<Integer, Long> minStartOffsetsByShardId = new ConcurrentHashMap<>();
+
     /** The shards that existed when a subscription from the present began. Any other is read from its start. */
     private final CompletableFuture<Set<Integer>> initialShardIds = new CompletableFuture<>();
 
@@ -66,6 +72,8 @@ public final class EventSubscription extends Subscription {
         if (fromStart) {
             initialShardIds.complete(Set.of());
         }
+        positionsByShardId.forEach(
+                (shardId, position) -> startOffsetsByShardId.put(shardId, HistoryEpochs.toOffset(position)));
         getCompletion().whenComplete((done, failure) -> releaseWaiters());
     }
 
@@ -187,6 +195,10 @@ public final class EventSubscription extends Subscription {
 
     /** Delivers {@code batch}, and returns false if the shard must pause at the move with which the batch ends. */
     boolean deliverBatch(int shardId, EventBatch batch) {
+        batch.getArrivalSourcePositionsMap().forEach((sourceId, offset) -> {
+            minStartOffsetsByShardId.merge(sourceId, offset, Math::max);
+            failIfArrivalWasSkipped(sourceId);
+        });
         MarketMove move = batch.getMove();
         boolean isSelectedMove = batch.hasMove()
                 && ((wholeShards.test(move.getSourceShardId()) && wholeShards.test(move.getDestinationShardId()))
@@ -209,7 +221,24 @@ public final class EventSubscription extends Subscription {
         return true;
     }
 
+    /** A subscription that began before a departure and after its arrival would omit the events in between. */
+    private void failIfArrivalWasSkipped(int sourceShardId) {
+        if (startOffsetsByShardId.getOrDefault(sourceShardId, Long.MAX_VALUE)
+                < minStartOffsetsByShardId.getOrDefault(sourceShardId, 0L)) {
+            fail(new ClientException(
+                    ClientException.Kind.EXPIRED,
+                    "markets left shard " + sourceShardId
+                            + " before their destination had a position;"
+                            + " read the devices' schedules again, and subscribe from the present"));
+        }
+    }
+
     void deliver(int shardId, List<DecodedEvent> events, long watermark) {
+        if (!startOffsetsByShardId.containsKey(shardId)) {
+            long startPosition = events.isEmpty() ? watermark : events.get(0).getPosition();
+            startOffsetsByShardId.put(shardId, HistoryEpochs.toOffset(startPosition));
+            failIfArrivalWasSkipped(shardId);
+        }
         if (getCompletion().isDone()) {
             return;
         }

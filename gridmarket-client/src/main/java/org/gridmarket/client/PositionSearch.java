@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import com.google.common.collect.Sets;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
@@ -19,6 +21,9 @@ import org.gridmarket.protocol.v1.TradingServiceGrpc;
  *
  * <p>If a leader is silent, the highest position of the shard's followers stands in. It can precede a few past events, but
  * skips no later one. A shard with no reachable replica delays the result.
+ *
+ * <p>If a position precedes a move and the destination's follows it, the source is asked again. A moved device's events would
+ * otherwise have a gap.
  */
 public final class PositionSearch {
     /** The first round asks the leaders only, so a follower's position counts after two rounds. */
@@ -35,6 +40,7 @@ public final class PositionSearch {
     private final Set<Integer> pendingShardIds = new ConcurrentSkipListSet<>();
     private final Set<Replica> openRequests = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> positionsByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> minOffsetsByShardId = new HashMap<>();
     private volatile List<Integer> silentShardIds = List.of();
     private volatile boolean knowsAllShards;
 
@@ -119,17 +125,24 @@ public final class PositionSearch {
                         });
     }
 
-    private void recordPosition(int shardId, GetLeaderResponse response) {
+    private synchronized void recordPosition(int shardId, GetLeaderResponse response) {
         if (response.hasHistoryPosition() && pendingShardIds.contains(shardId)) {
             positionsByShardId.merge(shardId, response.getHistoryPosition(), Math::max);
+            response.getArrivalSourcePositionsMap()
+                    .forEach((sourceId, offset) -> minOffsetsByShardId.merge(sourceId, offset, Math::max));
             if (response.getTerm() > 0) {
                 acceptPositions(Set.of(shardId));
             }
         }
     }
 
-    private void acceptPositions(Set<Integer> shardIds) {
+    private synchronized void acceptPositions(Set<Integer> shardIds) {
         pendingShardIds.removeAll(shardIds);
+        positionsByShardId.forEach((shardId, position) -> {
+            if (HistoryEpochs.toOffset(position) < minOffsetsByShardId.getOrDefault(shardId, 0L)) {
+                pendingShardIds.add(shardId);
+            }
+        });
         if (knowsAllShards && pendingShardIds.isEmpty()) {
             routing.getConnections()
                     .runCallback(() -> selection.complete(EventSelection.fromPositions(positionsByShardId)));

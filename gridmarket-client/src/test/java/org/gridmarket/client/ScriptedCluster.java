@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -92,6 +93,9 @@ final class ScriptedCluster implements AutoCloseable {
 
     /** The shards that answer no subscription. */
     final Set<Integer> silentShardIds = ConcurrentHashMap.newKeySet();
+
+    /** The positions with which the nodes answer a search for each shard's leader. */
+    final Map<Integer, GetLeaderResponse> positionsByShardId = new ConcurrentHashMap<>();
 
     /** The devices whose first command a relief lock defers. */
     final Set<String> lockedDeviceIds = ConcurrentHashMap.newKeySet();
@@ -309,7 +313,9 @@ final class ScriptedCluster implements AutoCloseable {
                 if (nodeIndex != pausedIndex) {
                     sendResponse(
                             observer,
-                            GetLeaderResponse.newBuilder()
+                            positionsByShardId
+                                    .getOrDefault(request.getShardId(), GetLeaderResponse.getDefaultInstance())
+                                    .toBuilder()
                                     .setLeaderNodeId("n" + leaderIndex)
                                     .setTerm(term)
                                     .build());

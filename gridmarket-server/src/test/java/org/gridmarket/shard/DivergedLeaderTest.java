@@ -6,16 +6,24 @@ import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 import static org.gridmarket.shard.TestGrid.createCommands;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
+import org.gridmarket.protocol.v1.log.StateHash;
+import org.gridmarket.protocol.v1.log.StateHashReport;
+import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +87,48 @@ class DivergedLeaderTest {
         awaitCondition().until(() -> isQuarantined("a"));
         client.submit(createCommands("far-0", 1, 1));
         assertThat(isQuarantined("b")).isFalse();
+    }
+
+    @Test
+    void survivorIgnoresTheHashesOfReplicasFromBeforeItsRecovery() throws IOException {
+        StateHashReport.Builder staleReport =
+                getReplica("b").createHashReport().toBuilder().clearHashes().clearUnverifiedCopy();
+        cluster.awaitHistory("a", FAR_SHARD);
+        ShardCluster.NODE_IDS.forEach(cluster::stopNode);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("a", FAR_SHARD).getLogDirectory(), Instant.EPOCH);
+        cluster.startNode("a");
+        cluster.startNode("b");
+        awaitCondition().until(() -> getReplica("a").findLeader() != null);
+        long recoveryIndex = getReplica("a").getLog().getStatus().lastLogIndex();
+        cluster.getHost("a").requireLeader(FAR_SHARD).setRecoveryPlan(RecoveryPlan.getDefaultInstance());
+        StateHash ownHash = awaitCondition()
+                .until(
+                        () -> Iterables.getLast(
+                                getReplica("a").createHashReport().getHashesList(), StateHash.getDefaultInstance()),
+                        hash -> hash.getIndex() > recoveryIndex);
+        staleReport.addHashes(ownHash.toBuilder().setHash(~ownHash.getHash()));
+
+        getReplica("a").compareHashes("c", staleReport.build());
+
+        assertThat(getReplica("a").isDisputed()).isFalse();
+    }
+
+    @Test
+    void auditFindsALoggedHashOfAnEntryThatIsNoCheckpoint() {
+        ShardRecoveryTest.moveLeader(cluster, "a");
+        Sequencer sequencer = cluster.getHost("a").requireLeader(FAR_SHARD).getSequencer();
+        // Entry 1 is the membership.
+        StateHash hash = StateHash.newBuilder().setIndex(1).build();
+        long startIndex = getReplica("a").getLog().getStatus().lastLogIndex();
+        // A checkpoint's own hash can replace one that is not logged yet.
+        awaitCondition().until(() -> {
+            sequencer.logStateHash(hash);
+            return getReplica("a").getLog().getStatus().appliedIndex() > startIndex + 8;
+        });
+        ShardCluster.NODE_IDS.forEach(cluster::stopNode);
+
+        assertThat(Audit.checkCluster(directory).violations().listExamples(Check.REPLICA_LOGS))
+                .contains("after entry 1, the leader of shard " + FAR_SHARD + " had another state than the replay");
     }
 
     /** Applies an operation that is in no log. */

@@ -18,6 +18,8 @@ final class DivergenceDetector {
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
     private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
     private int unverifiedMarketCount;
+    private int hashRecoveryCount;
+    private int logRecoveryCount;
     private @Nullable StateHash loggedHash;
     private boolean arbitrating;
     private volatile boolean peersDisagree;
@@ -30,7 +32,9 @@ final class DivergenceDetector {
      */
     record Divergence(long index, boolean outvoted) {}
 
-    synchronized void recordOwnHash(StateHash hash) {
+    /** @param recoveryCount that of the hashed entry's term */
+    synchronized void recordOwnHash(StateHash hash, int recoveryCount) {
+        hashRecoveryCount = recoveryCount;
         if (ownHashes.size() == RETAINED_HASH_COUNT) {
             ownHashes.remove();
         }
@@ -45,6 +49,11 @@ final class DivergenceDetector {
     synchronized void recordLoggedHash(StateHash hash) {
         loggedHash = hash;
         updateDispute();
+    }
+
+    /** Sets the recovery count of the log's term. Reports with another count describe other entries at the same indexes. */
+    synchronized void setLogRecoveryCount(int recoveryCount) {
+        logRecoveryCount = recoveryCount;
     }
 
     /** Forgets the hashes of a state that has been replaced. */
@@ -87,6 +96,7 @@ final class DivergenceDetector {
     synchronized StateHashReport createReport() {
         return StateHashReport.newBuilder()
                 .addAllHashes(ownHashes)
+                .setRecoveryCount(hashRecoveryCount)
                 .setUnverifiedCopy(unverifiedMarketCount > 0)
                 .build();
     }
@@ -105,6 +115,7 @@ final class DivergenceDetector {
             String peerId, StateHashReport report, List<String> memberIds, boolean isLeader) {
         reportsByNodeId.put(peerId, report);
         reportsByNodeId.keySet().retainAll(memberIds);
+        reportsByNodeId.values().removeIf(peerReport -> peerReport.getRecoveryCount() != logRecoveryCount);
         Map<StateHash, Integer> voteCounts = new HashMap<>();
         for (StateHashReport peerReport : reportsByNodeId.values()) {
             int weight = isLeader && peerReport.getUnverifiedCopy() ? 0 : 1;

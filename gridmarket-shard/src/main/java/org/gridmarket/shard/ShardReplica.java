@@ -7,6 +7,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.BackgroundRunner;
+import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
@@ -27,6 +29,7 @@ import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.InvalidRecordException;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +121,12 @@ public final class ShardReplica {
                         .getEpochs()
                         .toPosition(currentState.getHistory().getEndPosition()))
                 : OptionalLong.empty();
+    }
+
+    /** See {@link Arrivals#getSourcePositions}. */
+    public Map<Integer, Long> getArrivalSourcePositions() {
+        ShardState currentState = state;
+        return currentState == null ? Map.of() : currentState.getArrivals().getSourcePositions();
     }
 
     /** Returns the copies of markets as of the last applied entry, whether or not this replica leads. */
@@ -223,6 +232,8 @@ public final class ShardReplica {
     }
 
     void compareHashes(String peerId, StateHashReport report) {
+        divergenceDetector.setLogRecoveryCount(
+                ReplicaDirectories.countRecoveries(getLog().getStatus().term()));
         DivergenceDetector.Divergence divergence =
                 divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
         if (divergence == null) {
@@ -369,7 +380,7 @@ public final class ShardReplica {
             }
             StateHash stateHash = outcome.stateHash();
             if (stateHash != null) {
-                divergenceDetector.recordOwnHash(stateHash);
+                divergenceDetector.recordOwnHash(stateHash, ReplicaDirectories.countRecoveries(term));
             }
             if (proposal != null) {
                 proposal.complete(outcome);

@@ -14,7 +14,7 @@ class DivergenceDetectorTest {
 
     @BeforeEach
     void recordOwnHash() {
-        detector.recordOwnHash(createHash(100));
+        detector.recordOwnHash(createHash(100), 0);
     }
 
     @Test
@@ -35,7 +35,7 @@ class DivergenceDetectorTest {
     void anUnverifiedCopyOutvotesAFollowerButNotALeader() {
         DivergenceDetector copy = new DivergenceDetector();
         copy.recordCopiedState(3);
-        copy.recordOwnHash(createHash(200));
+        copy.recordOwnHash(createHash(200), 0);
         List<String> memberIds = List.of("a", "b", "c");
         receiveHash("b", 200);
 
@@ -43,7 +43,7 @@ class DivergenceDetectorTest {
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, false));
 
         for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
-            copy.recordOwnHash(createHash(200));
+            copy.recordOwnHash(createHash(200), 0);
         }
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
     }
@@ -53,7 +53,7 @@ class DivergenceDetectorTest {
         List<String> memberIds = List.of("a", "b", "c");
         DivergenceDetector copy = new DivergenceDetector();
         copy.recordCopiedState(3);
-        copy.recordOwnHash(createHash(200));
+        copy.recordOwnHash(createHash(200), 0);
         copy.compare("a", detector.createReport(), memberIds, false);
         copy.compare(
                 "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
@@ -63,7 +63,7 @@ class DivergenceDetectorTest {
         assertThat(copy.tryStartArbitration("a")).isTrue();
         copy.reset();
         copy.recordCopiedState(3);
-        copy.recordOwnHash(createHash(200));
+        copy.recordOwnHash(createHash(200), 0);
 
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
     }
@@ -97,7 +97,7 @@ class DivergenceDetectorTest {
 
     @Test
     void aCheckpointBetweenTwoOwnCheckpointsIsADivergence() {
-        detector.recordOwnHash(createHash(11, 101));
+        detector.recordOwnHash(createHash(11, 101), 0);
 
         assertThat(receiveReport("b", createReport(createHash(3, 99), createHash(15, 102))))
                 .isNull();

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
@@ -36,6 +37,7 @@ final class EventSubscription {
     private final Set<String> feederIds;
     private volatile long position;
     private boolean positionVerified;
+    private Map<Integer, Long> unsentSourcePositions;
 
     EventSubscription(DeviceScope scope, SubscribeEvents request, ShardLeader leader) {
         this.state = leader.getState();
@@ -50,6 +52,8 @@ final class EventSubscription {
         this.feederIds = Set.copyOf(request.getFeederIdsList());
         this.position =
                 request.hasFromPosition() ? state.getEpochs().toHistoryOffset(request.getFromPosition()) : endPosition;
+        this.unsentSourcePositions =
+                request.hasFromPosition() ? Map.of() : state.getArrivals().getSourcePositions();
         this.positionVerified = position == endPosition;
         Limits.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
         if (state.getEpochs().isLost(request.getFromPosition(), endPosition)) {
@@ -126,7 +130,7 @@ final class EventSubscription {
                             + " from this stream; read the devices' schedules again, and subscribe from the present");
                 }
                 position = reader.getNextPosition();
-                return events.finish()
+                return finishBatch(events)
                         .setMove(record.getMove())
                         .setMovePosition(epochs.toPosition(nextPosition))
                         .setWatermark(epochs.toPosition(position))
@@ -139,7 +143,18 @@ final class EventSubscription {
             nextPosition = reader.getNextPosition();
         }
         position = nextPosition;
-        return events.finish().setWatermark(epochs.toPosition(nextPosition)).build();
+        return finishBatch(events).setWatermark(epochs.toPosition(nextPosition)).build();
+    }
+
+    private EventBatch.Builder finishBatch(EventBatchWriter events) {
+        EventBatch.Builder batch = events.finish().putAllArrivalSourcePositions(unsentSourcePositions);
+        unsentSourcePositions = Map.of();
+        return batch;
+    }
+
+    /** Returns whether {@code batch} has more than a watermark, and must therefore be sent. */
+    static boolean hasContent(EventBatch batch) {
+        return batch.getPositionDeltasCount() > 0 || batch.hasMove() || batch.getArrivalSourcePositionsCount() > 0;
     }
 
     private boolean includesFeeder(String feederId) {

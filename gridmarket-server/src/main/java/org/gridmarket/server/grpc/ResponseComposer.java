@@ -170,7 +170,7 @@ final class ResponseComposer {
             return;
         }
         budgetBytes -= events.getPosition() - startPosition;
-        if (includesEmptyBatch || batch.getPositionDeltasCount() > 0 || batch.hasMove()) {
+        if (includesEmptyBatch || EventSubscription.hasContent(batch)) {
             response.addItems(TradeItem.newBuilder().setEvents(batch));
         }
     }

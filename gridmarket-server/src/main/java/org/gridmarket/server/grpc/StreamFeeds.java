@@ -85,7 +85,7 @@ final class StreamFeeds {
                     throw Objects.requireNonNull(entry.getValue().failure());
                 }
                 EventBatch batch = events.readEvents(reader, endPosition, budgetBytes);
-                if (isTick || batch.getPositionDeltasCount() > 0 || batch.hasMove()) {
+                if (isTick || EventSubscription.hasContent(batch)) {
                     response.addItems(
                             TradeItem.newBuilder().setFeedId(entry.getKey()).setEvents(batch));
                 }

@@ -69,6 +69,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""))
                     .setTerm(leader == null ? 0 : leader.getTerm());
             replica.findHistoryPosition().ifPresent(response::setHistoryPosition);
+            response.putAllArrivalSourcePositions(replica.getArrivalSourcePositions());
             return CompletableFuture.completedFuture(response.build());
         });
     }

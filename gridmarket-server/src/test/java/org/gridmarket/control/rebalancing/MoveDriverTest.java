@@ -68,6 +68,20 @@ class MoveDriverTest {
     }
 
     @Test
+    void theDestinationKeepsTheSourcePositionOfAMove() throws Exception {
+        try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
+            long startPosition = cluster.getState(1).getHistory().getEndPosition();
+            cluster.moveMarkets(2);
+            long endPosition = cluster.getState(1).getHistory().getEndPosition();
+
+            cluster.advanceAndRestart(Duration.ZERO);
+
+            assertThat(cluster.getState(2).getArrivals().getSourcePositions().get(1))
+                    .isBetween(startPosition, endPosition);
+        }
+    }
+
+    @Test
     void statementsFollowMovesForSixtyTwoDaysAndThenExpire() throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             cluster.setRetainedSegmentCount(1);

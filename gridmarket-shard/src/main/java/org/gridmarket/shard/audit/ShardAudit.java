@@ -48,6 +48,10 @@ final class ShardAudit implements StoredShard.Visitor {
     private final Set<String> changedMarketIds = new HashSet<>();
     private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
     private FlowStep step = new FlowStep();
+
+    /** {@link #hashesByIndex} has every checkpoint after this index. */
+    private long hashedAfterIndex;
+
     private long entryCount;
     private long marketMillis;
     private long quoteVersion;
@@ -97,6 +101,7 @@ final class ShardAudit implements StoredShard.Visitor {
 
     @Override
     public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
+        hashedAfterIndex = index;
         long startMillis = view.queries().getMarketMillis();
         long expiredBeforeMillis = prefix.readExpiredBeforeMillis();
         if (expiredBeforeMillis > 0) {
@@ -247,11 +252,11 @@ final class ShardAudit implements StoredShard.Visitor {
     }
 
     private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
-        StateHash replayedHash = hashesByIndex.get(entry.getStateHash().getIndex());
-        if (replayedHash != null && !replayedHash.equals(entry.getStateHash())) {
+        StateHash loggedHash = entry.getStateHash();
+        if (loggedHash.getIndex() > hashedAfterIndex && !loggedHash.equals(hashesByIndex.get(loggedHash.getIndex()))) {
             violations.add(
                     Check.REPLICA_LOGS,
-                    "after entry " + replayedHash.getIndex() + ", the leader of shard " + shard.shardId()
+                    "after entry " + loggedHash.getIndex() + ", the leader of shard " + shard.shardId()
                             + " had another state than the replay");
         }
         StateHash newHash = outcome.stateHash();
@@ -259,7 +264,7 @@ final class ShardAudit implements StoredShard.Visitor {
             hashesByIndex.put(newHash.getIndex(), newHash);
         }
         if (hashesByIndex.size() > RETAINED_HASH_COUNT) {
-            hashesByIndex.pollFirstEntry();
+            hashedAfterIndex = hashesByIndex.pollFirstEntry().getKey();
         }
     }
 

@@ -1,10 +1,10 @@
 package org.gridmarket.shard.handoff;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.Arrival;
 import org.gridmarket.protocol.v1.log.ArrivalState;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
@@ -18,6 +18,7 @@ public final class Arrivals {
 
     private final Map<String, Arrival> arrivalsByMarketId;
     private final Map<String, Long> pendingPositionsByFeederId;
+    private final Map<Integer, Long> sourcePositionsByShardId;
     private long pendingStartPosition;
     private volatile long missingBeforeMillis;
 
@@ -25,6 +26,7 @@ public final class Arrivals {
         ArrivalState state = handoff.getArrivals();
         arrivalsByMarketId = new ConcurrentSkipListMap<>(state.getArrivalsMap());
         pendingPositionsByFeederId = new TreeMap<>(state.getPendingBlockPositionsMap());
+        sourcePositionsByShardId = new ConcurrentSkipListMap<>(state.getSourcePositionsMap());
         pendingStartPosition = state.getPendingStartPosition();
         // Under snapshot format 1, an expired event left no statement block.
         missingBeforeMillis = handoff.hasArrivals() ? state.getMissingBeforeMillis() : handoff.getExpiredBeforeMillis();
@@ -34,6 +36,7 @@ public final class Arrivals {
         return ArrivalState.newBuilder()
                 .putAllArrivals(arrivalsByMarketId)
                 .putAllPendingBlockPositions(pendingPositionsByFeederId)
+                .putAllSourcePositions(sourcePositionsByShardId)
                 .setPendingStartPosition(pendingStartPosition)
                 .setMissingBeforeMillis(missingBeforeMillis)
                 .build();
@@ -46,6 +49,11 @@ public final class Arrivals {
     /** Returns a market time before which the sources of moves emitted the events whose blocks they no longer had, or 0. */
     public long getMissingBeforeMillis() {
         return missingBeforeMillis;
+    }
+
+    /** Returns, by source shard, the source position of the last move from it. It covers the history that was appended before the call. */
+    public Map<Integer, Long> getSourcePositions() {
+        return Map.copyOf(sourcePositionsByShardId);
     }
 
     void startTransfer(long historyPosition) {
@@ -64,8 +72,9 @@ public final class Arrivals {
         }
     }
 
-    void completeTransfer(List<String> marketIds) {
-        for (String marketId : marketIds) {
+    void completeTransfer(MarketMove move) {
+        sourcePositionsByShardId.put(move.getSourceShardId(), move.getSourcePosition());
+        for (String marketId : move.getMarketIdsList()) {
             arrivalsByMarketId.put(
                     marketId,
                     Arrival.newBuilder()

@@ -433,7 +433,7 @@ public final class ShardHandoff {
         if (progress.getMoveId() <= maxLostMoveId) {
             beginImportRecovery(contents);
         }
-        arrivals.completeTransfer(contents.getRecord().getMove().getMarketIdsList());
+        arrivals.completeTransfer(contents.getRecord().getMove());
         endMove(Phase.IMPORTED, "");
     }
 

@@ -1,0 +1,69 @@
+package org.gridmarket.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.protocol.v1.EventBatch;
+import org.gridmarket.protocol.v1.GetLeaderResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A market leaves shard 1 at position 20, and arrives on shard 2 before a stream from the present has a position there. */
+@Timeout(60)
+class MoveDuringStartTest {
+    private static final EventBatch DESTINATION_BATCH = EventBatch.newBuilder()
+            .setWatermark(50)
+            .putArrivalSourcePositions(1, 20)
+            .build();
+
+    private final EventSubscription events =
+            new EventSubscription(EventSelection.FROM_NOW, null, (shardId, batch, watermark) -> {}, null);
+
+    @Test
+    void searchAsksTheSourceAgain() throws IOException, InterruptedException {
+        try (ScriptedCluster cluster = new ScriptedCluster();
+                GridClient client = GridClient.create(cluster.createOptions())) {
+            cluster.addedShardIds.add(2);
+            cluster.positionsByShardId.put(1, createPosition(10).build());
+            PositionSearch search = client.findPresentPositions();
+            while (!search.listSilentShardIds().equals(List.of(2))) {
+                Thread.sleep(10);
+            }
+
+            cluster.positionsByShardId.put(1, createPosition(30).build());
+            cluster.positionsByShardId.put(
+                    2, createPosition(50).putArrivalSourcePositions(1, 20).build());
+
+            assertThat(search.getSelection().join().positionsByShardId()).isEqualTo(Map.of(1, 30L, 2, 50L));
+        }
+    }
+
+    @Test
+    void subscriptionThatBeganBeforeTheDepartureFails() {
+        events.deliver(1, List.of(), 10);
+        events.deliver(1, List.of(), 30);
+
+        events.deliverBatch(2, DESTINATION_BATCH);
+
+        assertThat(events.getPositions()).containsOnlyKeys(1);
+        assertThatThrownBy(() -> Futures.await(events.getCompletion()))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        exception -> assertThat(exception.getKind()).isEqualTo(ClientException.Kind.EXPIRED));
+    }
+
+    @Test
+    void subscriptionThatBeganAfterTheDepartureContinues() {
+        events.deliverBatch(2, DESTINATION_BATCH);
+        events.deliver(1, List.of(), 20);
+
+        assertThat(events.getCompletion()).isNotDone();
+    }
+
+    private static GetLeaderResponse.Builder createPosition(long position) {
+        return GetLeaderResponse.newBuilder().setHistoryPosition(position);
+    }
+}
