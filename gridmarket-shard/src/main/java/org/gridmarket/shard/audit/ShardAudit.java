@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -253,7 +254,8 @@ final class ShardAudit implements StoredShard.Visitor {
 
     private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
         StateHash loggedHash = entry.getStateHash();
-        if (loggedHash.getIndex() > hashedAfterIndex && !loggedHash.equals(hashesByIndex.get(loggedHash.getIndex()))) {
+        if (loggedHash.getIndex() > hashedAfterIndex
+                && !Objects.equals(loggedHash, hashesByIndex.get(loggedHash.getIndex()))) {
             violations.add(
                     Check.REPLICA_LOGS,
                     "after entry " + loggedHash.getIndex() + ", the leader of shard " + shard.shardId()
