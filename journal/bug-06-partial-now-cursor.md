@@ -13,3 +13,6 @@
   `GatewayStreamTest.feedThatBeganDuringTheOutageOfACellResumes` replaces the test that expected the refusal.
 - **Its cost.** A follower's position can precede some past events, the more the longer it has been cut off. While no replica of some shard is reachable,
   a new gateway stream from `now` gets decisions and quotes, but its events wait. The Java client's subscriptions are unchanged.
+- **Java's marker stays.** Programs call `getCursor` in their listener, often before the last shard has answered. An exception there would end an ordinary
+  subscription, and a wait would block the gateway stream that brings the missing position. Withholding events would stop healthy shards while a cell is down.
+  The marker loses nothing silently: a saved cursor resumes or fails with `EXPIRED`.

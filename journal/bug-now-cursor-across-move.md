@@ -1,0 +1,10 @@
+# A stream from `now` skipped an event of a moving feeder
+
+- **Found by** an independent check of clients' records.
+- **Showed:** a gateway was cut off from one cell while a stream opened and a feeder moved there. The stream delivered a device's events 1 and 3.
+- **Cause:** the source's position preceded the departure, and the destination's followed the arrival.
+- **Fix:** a shard keeps the source position of the last move from each other shard, and reports those with its own position. `PositionSearch` asks a source
+  again until it has passed them. A Java subscription delivers events before every shard has a position and cannot take them back, so it fails with `EXPIRED`.
+- **Tests:** `MoveDuringStartTest` and `MoveDriverTest.theDestinationKeepsTheSourcePositionOfAMove`. The tester's script now gets event 3 alone, and its control
+  events 1 to 3. The Java subscription was not tried on a real cluster.
+- **Cost:** that failure also happens if the moved market is not selected.
