@@ -24,16 +24,27 @@ public record StoredCluster(Path dataDirectory) {
     /** A node's control state and a backup's, relative to the parent of the directory of shards. */
     private static final List<String> STATE_FILE_PATHS = List.of("control/state.bin", "control-state.bin");
 
-    /** Throws {@link InvalidInputException} if there is no control state, or the newest lists a shard that has no directory. */
+    /** Throws {@link InvalidInputException} unless the control states are of one cluster, and each shard of the newest has a directory. */
     public void requireAllShards() {
         Map<Integer, List<ShardDirectory>> replicasByShardId = Replay.findReplicas(dataDirectory);
-        ControlState state = replicasByShardId.values().stream()
+        List<ControlState> states = replicasByShardId.values().stream()
                 .flatMap(List::stream)
                 .map(replica -> DurableFiles.getParent(replica.path()))
                 .distinct()
                 .flatMap(shardsDirectory -> STATE_FILE_PATHS.stream().map(shardsDirectory::resolveSibling))
                 .filter(Files::exists)
                 .flatMap(StoredCluster::readState)
+                .toList();
+        List<String> clusterIds = states.stream()
+                .map(ControlState::getClusterId)
+                .distinct()
+                .sorted()
+                .toList();
+        if (clusterIds.size() > 1) {
+            throw new InvalidInputException(
+                    "data directory " + dataDirectory + " has nodes of several clusters: " + clusterIds);
+        }
+        ControlState state = states.stream()
                 .max(Comparator.comparingLong(ControlState::getVersion))
                 .orElseThrow(() -> new InvalidInputException("data directory " + dataDirectory + " lacks a readable "
                         + String.join(" or ", STATE_FILE_PATHS) + ", which lists the shards"));

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,5 +36,22 @@ class StoredClusterTest {
 
         Files.createDirectories(directory.resolve("b/shards/2"));
         cluster.requireAllShards();
+    }
+
+    @Test
+    void refusesNodesOfTwoClusters(@TempDir Path directory) throws IOException {
+        for (String clusterId : List.of("original", "restored")) {
+            ControlState.Builder state = ControlState.newBuilder()
+                    .setFormatVersion(ControlView.FORMAT_VERSION)
+                    .setClusterId(clusterId);
+            state.addShardsBuilder().setId(1);
+            Files.createDirectories(directory.resolve(clusterId + "/shards/1"));
+            Path controlDirectory = Files.createDirectories(directory.resolve(clusterId + "/control"));
+            ControlStateFile.writeState(controlDirectory.resolve("state.bin"), state.build());
+        }
+
+        assertThatThrownBy(new StoredCluster(directory)::requireAllShards)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("several clusters: [original, restored]");
     }
 }
