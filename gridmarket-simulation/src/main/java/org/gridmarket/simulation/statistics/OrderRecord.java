@@ -26,7 +26,7 @@ final class OrderRecord {
 
     private Shortfall.EarlierRevisions earlierRevisions = NO_REVISIONS;
 
-    /** The part of the device's rating in this order's window that its other orders take. */
+    /** The part of the device's rating in this order's window that its other orders received. */
     private long siblingWh;
 
     long cancelledMillis = NEVER;
@@ -59,13 +59,9 @@ final class OrderRecord {
     /** Divides the device's rating between this order and each older one whose window contains the other's. */
     void shareRating() {
         for (OrderRecord older = previous; older != null; older = older.previous) {
-            siblingWh += containsWindow(older) ? older.getClaimedWh() : 0;
+            siblingWh += containsWindow(older) ? older.getServedWh() : 0;
             older.siblingWh += older.containsWindow(this) ? getServedWh() : 0;
         }
-    }
-
-    private long getClaimedWh() {
-        return isCancelled() ? getServedWh() : Math.min(terms.energyWh(), computeWindowWh(getMaxWatts()));
     }
 
     private long computeWindowWh(long watts) {

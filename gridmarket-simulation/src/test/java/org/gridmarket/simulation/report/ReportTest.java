@@ -235,8 +235,19 @@ class ReportTest {
         writeScenario(directory, order, order.replace("order", "second"));
 
         assertThat(runScenario().getRankedAssets().get(0).unservedWh())
-                .as("rounding of the fills")
-                .isLessThanOrEqualTo(1);
+                .as("1 Wh of rounding for each order")
+                .isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void orderThatItsLimitPriceStopsTakesNoneOfTheRating() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 20, "20:00").replace("order", "bid") + "1",
+                formatOrder("17:01", "place", "ev0", 15, "20:00"));
+        replaceText("network.csv", "12,12", "7,12");
+
+        assertThat(runScenario().getRankedAssets().get(0).unservedWh()).isBetween(4990L, 5010L);
     }
 
     @Test
