@@ -7,9 +7,12 @@ import static org.gridmarket.cli.TestCommandLine.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FleetRerunTest {
     private static final String START = "2030-01-15T17:30:00Z";
     private static final String END = "2030-01-15T19:00:00Z";
+    private static final String ORDERS_HEADER =
+            "time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh\n";
 
     @TempDir
     private Path directory;
@@ -119,8 +124,8 @@ class FleetRerunTest {
                         .plusSeconds(2)
                         .toString();
                 Files.writeString(
-                        directory.resolve("scenario/orders.csv"), """
-                        time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh
+                        directory.resolve("scenario/orders.csv"),
+                        ORDERS_HEADER + """
                         %s,place,ev,night,buy,%d,%s,%s,7,gold,
                         %s,cancel,ev,night,,,,,,,
                         """.formatted(time, energyKwh, START, END, time));
@@ -131,6 +136,51 @@ class FleetRerunTest {
                 assertThat(client.getQueries().getDevice("ev").join().nextSequence())
                         .isEqualTo(2L * energyKwh + 1);
             }
+        }
+    }
+
+    @Test
+    void endedSlotIsFinalWhenTheFleetEnds() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 900);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            long slotMillis = scenario.getParameters().getSlotMillis();
+            long endMillis = (client.getQueries().getClock().join().readingMillis() / slotMillis + 3) * slotMillis;
+            String end = Instant.ofEpochMilli(endMillis).toString();
+            Files.writeString(
+                    directory.resolve("scenario/orders.csv"), ORDERS_HEADER + end + ",cancel,ev,night,,,,,,,\n");
+
+            var fleet = CompletableFuture.runAsync(
+                    () -> runFleet("--cluster=" + cluster.getClusterFilePath(), "output", end));
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofMillis(2))
+                    .until(() -> fleet.isDone() || Files.exists(directory.resolve("output/settlement.csv")));
+
+            assertThat(client.getQueries().getMarket("g").join().finalBeforeMillis())
+                    .isGreaterThanOrEqualTo(endMillis);
+            fleet.join();
+        }
+    }
+
+    @Test
+    void loadNamesThePublicationsThatAreNotDue() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis() + 3000, 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock)) {
+            Files.writeString(
+                    directory.resolve("scenario/supply.csv"),
+                    START + ",g," + END + ",900,100\n",
+                    StandardOpenOption.APPEND);
+
+            assertThat(runCommand(
+                            0,
+                            "cluster",
+                            "load",
+                            "--scenario",
+                            directory.resolve("scenario"),
+                            "--cluster=" + cluster.getClusterFilePath()))
+                    .contains("1 publications of supply.csv were not sent");
         }
     }
 

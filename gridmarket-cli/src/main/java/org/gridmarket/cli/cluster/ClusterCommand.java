@@ -250,11 +250,16 @@ public final class ClusterCommand {
                                     + " limits, margins and parameters are unchanged.");
                 }
             }
+            if (loader.getFuturePublicationCount() > 0) {
+                output.println(loader.getFuturePublicationCount()
+                        + " publications of supply.csv were not sent, because their published_at is after the market time."
+                        + " Repeat the command then, or run 'gridmarket fleet'.");
+            }
             if (loader.hasOmissions()) {
                 output.println(
                         "The rows that the warnings name were not applied, because their values have been changed since."
                                 + " All other rows were. Set those values with 'gridmarket base-load', 'supply', 'limit' or 'margin',"
-                                + " give the rows a later time, or remove them.");
+                                + " give the rows a later time that has passed, or remove them.");
                 return false;
             }
             printReadiness(output, clusterFile);

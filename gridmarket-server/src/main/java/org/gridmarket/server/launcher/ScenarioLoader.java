@@ -51,6 +51,7 @@ public final class ScenarioLoader {
 
     private long minPowerHash;
     private int omissionCount;
+    private long futurePublicationCount;
 
     /** Reads all devices, so that bad input fails before any cluster changes. */
     public ScenarioLoader(Scenario scenario) {
@@ -122,7 +123,15 @@ public final class ScenarioLoader {
         // Supply opens slots, so their base load must be in place first.
         publishBaseLoad(client, nowMillis);
         publishSupply(client, nowMillis);
+        futurePublicationCount = scenario.getTimedOperations().stream()
+                .filter(entry -> entry.timeMillis() > nowMillis && entry.operation() instanceof Operation.PublishSupply)
+                .count();
         return !hasOmissions();
+    }
+
+    /** Returns the number of supply publications that {@link #publishForecasts} omitted because they were not due. */
+    public long getFuturePublicationCount() {
+        return futurePublicationCount;
     }
 
     /** Returns whether this loader has skipped a row, with a warning, because its value has been changed since. */

@@ -37,6 +37,7 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
         endMillis.accumulate(untilMillis);
         try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
             tradeUntilEnd(recorder::addEvent);
+            connection.awaitFinalSlots();
             return recorder.writeFiles(connection);
         }
     }

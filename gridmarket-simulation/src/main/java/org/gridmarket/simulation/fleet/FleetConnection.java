@@ -41,9 +41,11 @@ final class FleetConnection implements AutoCloseable {
     /** The real time between two checks of the clock for input that is due. */
     static final long POLL_MILLIS = 2;
 
+    private static final long FINALITY_POLL_MILLIS = 100;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
+    private final Scenario scenario;
     private final Partition partition;
     private final RoutingTable routing;
     private final List<String> feederIds;
@@ -57,6 +59,7 @@ final class FleetConnection implements AutoCloseable {
     private @Nullable EventSubscription subscription;
 
     FleetConnection(ClusterFile cluster, Scenario scenario, Partition partition) {
+        this.scenario = scenario;
         this.partition = partition;
         MarketClock reading;
         try (GridClient probe = GridClient.create(ClientOptions.of(cluster).withTimeout(CONNECT_TIMEOUT))) {
@@ -144,6 +147,22 @@ final class FleetConnection implements AutoCloseable {
         feederIds.forEach(feederId -> shardIds.add(routing.getShardId(feederId)));
         Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(shardIds, client.getQueries()::getShard);
         awaitEvents(Maps.transformValues(states, state -> Futures.await(state).historyPosition()));
+    }
+
+    /** Waits until the ended slots are final, because a supply point posts its last correction after its feeders have closed. */
+    void awaitFinalSlots() throws InterruptedException {
+        long nowMillis = pollClock();
+        long slotStartMillis = nowMillis - nowMillis % scenario.getParameters().getSlotMillis();
+        long startNanos = System.nanoTime();
+        for (NetworkNode root : scenario.getNetwork().getRoots()) {
+            while (Futures.await(client.getQueries().getMarket(root.id())).finalBeforeMillis() < slotStartMillis) {
+                if (System.nanoTime() - startNanos > OUTAGE_TIMEOUT.toNanos()) {
+                    throw new InvalidInputException("market '" + root.id() + "' has not closed its ended slots within "
+                            + OUTAGE_TIMEOUT.toMinutes() + " minutes");
+                }
+                Thread.sleep(FINALITY_POLL_MILLIS);
+            }
+        }
     }
 
     void awaitEvents(Map<Integer, Long> positionsByShardId) {
