@@ -14,6 +14,14 @@
 
 ## A feeder that is cut off (open)
 
-While the feeder with the offset bronze fill is cut off, nothing can curtail that fill. The parent must either curtail gold elsewhere or
-leave the limit exceeded, so no rule keeps both the rank and the limit. It keeps the limit. Restoring the rank after the feeder returns
-would curtail a firm fill although the flow fits, and is not done. `FirmFlowTest.goldIsNotCurtailedInPlaceOfBronzeOnACutOffFeeder` is an expected failure.
+A substation carries 7 kW of gold, and a cut-off feeder has 7 kW of bronze that a sell offsets. The limit falls to 3 kW. Only a feeder's own log
+can change its fills, so until the partition ends, the flow fits only if gold loses 4 kW. No rule keeps both the rank and the limit.
+
+| Option | Verdict |
+|---|---|
+| Curtail gold | Chosen. It is refunded and queued again |
+| Wait for the feeder | The flow stays 4 kW above the new limit for as long as the partition lasts |
+| Let the cut-off feeder curtail at a timeout | It cannot know of the derating, so every partition would curtail. The parent could not count on it either, because a timeout frees no headroom |
+| Curtail gold, and exchange it for the bronze when the feeder returns | Possible, but only for the part of the slot that remains. It takes a firm fill when no limit requires that, and after the change was reported effective. Not built |
+
+`FirmFlowTest.goldIsNotCurtailedInPlaceOfBronzeOnACutOffFeeder` is an expected failure.
