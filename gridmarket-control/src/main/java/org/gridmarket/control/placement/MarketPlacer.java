@@ -136,7 +136,8 @@ public final class MarketPlacer {
         return getOwnWeight(market) + (long) (meanOwnWeight * parentCosts.computeShardShare(market.getId()));
     }
 
-    private static long getOwnWeight(MarketDefinition market) {
+    /** Returns the weight of {@code market} in devices, without the cost of its children. */
+    public static long getOwnWeight(MarketDefinition market) {
         return MARKET_WEIGHT + Integer.toUnsignedLong(market.getDeviceCount());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
@@ -62,11 +63,11 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     public void startMove(StartMoveRequest request, StreamObserver<MoveStatus> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
-            AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
+            Function<ControlView, ControlChange> planner = createStartPlanner(request);
             return listCreatedMarketIds(request)
                     .thenCompose(createdIds -> starts.submitChange(view -> {
                         MoveChanges.checkMarketsExist(view, request, createdIds);
-                        return planStart(view, request, previousMoveId);
+                        return planner.apply(view);
                     }))
                     .thenApply(view -> findLatestMove(view, request));
         });
@@ -132,6 +133,12 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
                             .withDescription(Futures.unwrap(failure).getMessage())
                             .asRuntimeException();
                 });
+    }
+
+    /** Returns a planner for one start of {@code request}. */
+    static Function<ControlView, ControlChange> createStartPlanner(StartMoveRequest request) {
+        AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
+        return view -> planStart(view, request, previousMoveId);
     }
 
     /** A move that has already failed when the proposer plans again must not start a second time. */

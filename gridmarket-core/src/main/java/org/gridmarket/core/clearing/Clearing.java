@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
@@ -152,6 +153,25 @@ public final class Clearing implements Allocator {
     /** Returns whether curtailments below this market wait for each other in {@code slot}. */
     public boolean hasOppositeCurtailments(int slot) {
         return boundary.getLink().getOutgoing(Horizon.toRow(slot, Direction.IMPORT), Summary.DEADLOCK_COUNT) > 0;
+    }
+
+    /** Returns the reachable children with a release that waits for headroom in {@code row}. */
+    public List<String> listReleasingChildIds(int row) {
+        return listReachableChildIds(child -> child.hasDeniedRelease(row));
+    }
+
+    /** Returns the reachable children with a curtailment that waits for headroom in {@code row}. */
+    public List<String> listCurtailingChildIds(int row) {
+        return listReachableChildIds(child -> child.hasWaitingCurtailment(row));
+    }
+
+    private List<String> listReachableChildIds(Predicate<Child> filter) {
+        return Arrays.stream(children)
+                .filter(filter)
+                .map(Child::getLink)
+                .filter(Link::isFresh)
+                .map(Link::getPeerId)
+                .toList();
     }
 
     private boolean hasDeniedRelease(int row) {

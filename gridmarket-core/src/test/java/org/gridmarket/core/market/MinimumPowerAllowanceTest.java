@@ -7,8 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -320,15 +320,16 @@ class MinimumPowerAllowanceTest {
     @Test
     void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
         assertCancelledFillsAreReleased(
-                GridBuilder.describeTree(100_000, 20_000, 20_000).build());
+                GridBuilder.describeTree(100_000, 20_000, 20_000).build(), grid -> grid.runTicks(120));
     }
 
     @Test
-    @ExpectedFailure("each first step breaks the limit or the minimum power, and two shards cannot commit atomically")
     void cancelledFillsOnTwoShardsAreReleasedBelowANarrowLimit() {
-        assertCancelledFillsAreReleased(GridBuilder.describeTree(100_000, 20_000, 20_000)
-                .assignShard("right", 1)
-                .build());
+        assertCancelledFillsAreReleased(
+                GridBuilder.describeTree(100_000, 20_000, 20_000)
+                        .assignShard("right", 1)
+                        .build(),
+                TestGrid::runWithDeadlockMoves);
     }
 
     /** The sell needs only 2 kW beside the buy of its own feeder. The part-slot buy of "d" would keep those 2 kW. */
@@ -353,7 +354,7 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
-    private static void assertCancelledFillsAreReleased(TestGrid grid) {
+    private static void assertCancelledFillsAreReleased(TestGrid grid, Consumer<TestGrid> runGrid) {
         placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
         grid.place("c", buy(2500));
         grid.setLimits("substation", 2000, 0);
@@ -361,7 +362,7 @@ class MinimumPowerAllowanceTest {
 
         grid.cancel("c");
         grid.cancel("seller");
-        grid.runTicks(120);
+        runGrid.accept(grid);
 
         assertThat(List.of(grid.sumEnergyWh("seller"), grid.sumEnergyWh("c"))).containsExactly(0L, 0L);
     }

@@ -5,7 +5,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -32,26 +31,29 @@ class OpposingLimitsTest {
 
     @Test
     void deratingTakesEffectWithHeadroomForATurn() {
-        assertThat(derateAndGetExcessWatts(4, 5000)).isZero();
+        assertThat(derateAndGetExcessWatts(4, 5000, false)).isZero();
     }
 
     @Test
-    @ExpectedFailure("neither the buy nor the sell can be curtailed first, and two shards cannot commit atomically")
     void deratingTakesEffectBetweenTheOppositeLimitsOfTwoAncestors() {
-        assertThat(derateAndGetExcessWatts(4, 4000)).isZero();
+        assertThat(derateAndGetExcessWatts(4, 4000, true)).isZero();
     }
 
     @Test
     void deratingTakesEffectBetweenTheOppositeLimitsOnOneShard() {
-        assertThat(derateAndGetExcessWatts(1, 4000)).isZero();
+        assertThat(derateAndGetExcessWatts(1, 4000, false)).isZero();
     }
 
-    private static long derateAndGetExcessWatts(int shardCount, long rootImportWatts) {
+    private static long derateAndGetExcessWatts(int shardCount, long rootImportWatts, boolean allowsMoves) {
         TestGrid grid = createTradedGrid(shardCount);
         grid.setLimits("gsp", rootImportWatts, 100_000);
         grid.runPriceRounds();
         grid.setLimits("right", 100_000, 2000);
-        grid.runTicks(60_000 / MarketShard.TICK_MILLIS);
+        if (allowsMoves) {
+            grid.runWithDeadlockMoves();
+        } else {
+            grid.runTicks(60_000 / MarketShard.TICK_MILLIS);
+        }
         return grid.getChangeStatus("right").excessWatts();
     }
 }
