@@ -40,8 +40,11 @@ public final class UnreplicatedShard implements AutoCloseable {
     public EntryOutcome applyEntry(LogEntry.Builder entry) {
         try {
             index++;
-            EntryOutcome outcome =
-                    state.apply(index, term, entry.setMonotonicMillis(index).build());
+            EntryOutcome outcome = state.apply(
+                    index,
+                    term,
+                    entry.setMonotonicMillis(Math.max(index, entry.getMonotonicMillis()))
+                            .build());
             sentMessages.addAll(outcome.messages());
             return outcome;
         } catch (IOException exception) {
@@ -89,6 +92,7 @@ public final class UnreplicatedShard implements AutoCloseable {
     private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
         return new ShardState(
                 EntryApplier.load(snapshot, new SkippedInputs(), observer),
-                new History(directory.resolve("history"), SEGMENT_BYTES));
+                new History(directory.resolve("history"), SEGMENT_BYTES),
+                SnapshotFile.readDecisionIndex(snapshot));
     }
 }

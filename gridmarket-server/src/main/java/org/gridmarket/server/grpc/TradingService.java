@@ -69,6 +69,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""))
                     .setTerm(leader == null ? 0 : leader.getTerm());
             replica.findHistoryPosition().ifPresent(response::setHistoryPosition);
+            response.putAllArrivalSourcePositions(replica.getArrivalSourcePositions());
             return CompletableFuture.completedFuture(response.build());
         });
     }
@@ -151,7 +152,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder()
                 .setHasMovingMarkets(view.handoff().hasMovingMarkets());
         for (String deviceId : request.getDeviceIdsList()) {
-            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDevice(deviceId) : null;
+            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDeviceWithoutOrders(deviceId) : null;
             if (detail != null) {
                 response.addDevicesBuilder()
                         .setDeviceId(deviceId)
