@@ -34,7 +34,8 @@ Placement splits a substation that exceeds a shard's share of the load, which is
   `DeadlockMovePlannerTest` covers the bounds.
 - **Evidence.** Of 8,000 random small grids with narrow limits on three shards, 227 needed a move. None then kept an excess, and moving all markets
   to one shard released nothing more. The first version followed no waiting child below a local substation, and failed that check in 92.
-- **Cost.** Clients' cancels can now cause a move, with its pause and its copy of the history. A backup that it overlaps must be repeated.
+- **Cost.** Clients' cancels can now cause a move, with its pause and its copy of the history. A backup used to fail during a move,
+  and now starts again (`DeadlockMoverTest.backupWaitsForARunningMove`).
   A fill in the running slot is billed for the seconds until the moves end.
 - **Still open.** No market moves if that would take the shard above both 1.25 times the mean load and 20,000 devices, because clients could
   otherwise collect a whole supply point on one shard. The operator can still move it.

@@ -290,12 +290,12 @@ public record ClusterBackup(Path directory) {
         return shardIdsByMarketId;
     }
 
-    /** A market that moved between two snapshots would be in both or in neither. */
+    /** A market that moved between two snapshots would be in both or in neither, so the copy must start again. */
     private static void checkPlacement(ControlView before, ControlView after) {
         for (MarketAssignment market : after.getState().getMarketsList()) {
             MarketAssignment earlier = before.findMarket(market.getMarket().getId());
             if (market.getMove().getRunning() || (earlier == null ? market.hasMove() : !earlier.equals(market))) {
-                throw new ClusterException(
+                throw new ExportLostException(
                         "market '" + market.getMarket().getId() + "' is moving; repeat the backup afterwards");
             }
         }

@@ -15,6 +15,10 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.protocol.control.RebalancingGrpc;
+import org.gridmarket.protocol.control.StartMoveRequest;
+import org.gridmarket.server.launcher.ClusterBackup;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.TestClusters;
@@ -63,6 +67,27 @@ class DeadlockMoverTest {
             assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    /** The operator cannot schedule a backup around automatic moves. */
+    @Test
+    void backupWaitsForARunningMove() throws Exception {
+        Path backupDirectory = directory.resolve("backup");
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            int shardId = client.getQueries().getRoutingTable().join().getShardId("south-1");
+            StartMoveRequest request = StartMoveRequest.newBuilder()
+                    .addMarketIds("south-1")
+                    .setDestinationShardId(shardId % 3 + 1)
+                    .build();
+            client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), request).join();
+
+            assertThat(new ClusterBackup(backupDirectory).writeBackup(new ClusterMaintenance(client)))
+                    .isEqualTo(3);
+        }
+        assertThat(Audit.checkCluster(backupDirectory).violations().listExamples())
+                .isEmpty();
     }
 
     private static void placeFixedOrder(GridClient client, String deviceId, Side side) {
