@@ -27,6 +27,15 @@ final class BalancingHandler implements FeederSlices.Listener {
         book.releaseWait.retrySlot(slot);
     }
 
+    /** The curves count an order that only its slice's price stops for as long as it has a demand. */
+    @Override
+    public void onFillDemandEnded(int slot) {
+        for (QueueChanges changes : book.queueChanges) {
+            changes.record(slot, slot + 1, 0);
+        }
+        book.curveTimer.request(ScanPriority.ROUTINE);
+    }
+
     /** No depth arrives during a suspension. A retry stops the timeouts of the trades that wait. */
     @Override
     public void onSuspended(int slot) {

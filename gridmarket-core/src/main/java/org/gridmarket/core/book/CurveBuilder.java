@@ -308,13 +308,18 @@ final class CurveBuilder {
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
         if (rentLevel < 0 && book.slices.hasFillDemand(order, row)) {
             // The order uses up the slice after each round, and requests depth only for the headroom that it has.
-            rentLevel = 0;
+            int sliceSpread = book.maker.computeCostAtLevel(row, 0)
+                    - orders.getDirection(order).getSign() * book.slices.getCrossingPrice(slot);
+            rentLevel = Math.max(0, book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order) + sliceSpread));
         }
         if (watts == 0 || rentLevel < 0) {
             return;
         }
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
+        } else if (!horizon.isRanked(slot)) {
+            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+            countOversized(order, slot, watts);
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
             int rank = book.yieldsPartSlot(order, row) ? YIELDING_RANK : ranker.computeRank(order);

@@ -33,6 +33,8 @@ public final class FeederSlices {
         /** The depth that an order requested in {@code slot} has arrived, or the slot is no longer suspended. */
         void onDepthGranted(int slot);
 
+        void onFillDemandEnded(int slot);
+
         void onSuspended(int slot);
 
         /** Returns whether a fill waits for the result of a round in {@code slot}, even one that transfers nothing. */
@@ -252,7 +254,11 @@ public final class FeederSlices {
 
     /** Must precede a pass over the queue, in which the orders of the granted slots request the depth that they still need. */
     public void beginQueuePass() {
-        heldSlots.stream().forEach(slot -> waitingFills.removeServed(horizon.toEpochSlot(slot)));
+        for (int slot = heldSlots.nextSetBit(0); slot >= 0; slot = heldSlots.nextSetBit(slot + 1)) {
+            if (waitingFills.removeServed(horizon.toEpochSlot(slot))) {
+                listener.onFillDemandEnded(slot);
+            }
+        }
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
@@ -415,6 +421,7 @@ public final class FeederSlices {
         changedSlots.set(slot, !granted && changedSlots.get(slot));
         if (!granted && awaitedSlots.get(slot)) {
             removeDemands(epochSlot);
+            listener.onFillDemandEnded(slot);
             reportDemand(slot);
         }
         heldSlots.set(slot, granted);

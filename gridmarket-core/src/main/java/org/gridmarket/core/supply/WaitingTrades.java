@@ -62,9 +62,9 @@ final class WaitingTrades {
         getSlotDemands(epochSlot).replaceAll((key, demand) -> new Demand(demand.energyWh, demand.roundCount - 1));
     }
 
-    /** The others stay, because an order whose limit price the slice does not meet cannot request its depth again. */
-    void removeServed(long epochSlot) {
-        getSlotDemands(epochSlot).values().removeIf(demand -> demand.roundCount <= 0);
+    /** Returns whether any was served. The others stay, because an order whose limit price the slice does not meet cannot request its depth again. */
+    boolean removeServed(long epochSlot) {
+        return getSlotDemands(epochSlot).values().removeIf(demand -> demand.roundCount <= 0);
     }
 
     void removeSlot(long epochSlot) {

@@ -3,6 +3,8 @@ package org.gridmarket.core.supply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.Random;
@@ -17,6 +19,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queued orders that need both headroom and supply depth from others. */
 class QueuedFillPriceTest {
@@ -71,5 +74,25 @@ class QueuedFillPriceTest {
             importWh += event.sumEnergyWh();
         }
         return cost;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void limitOrderBelowACongestedParentGetsTheRestOfItsTranche(int shardCount) {
+        buildGrid(
+                8000,
+                100_000,
+                30,
+                shardCount,
+                new SupplyModel(List.of(new Tranche(4000, 6000), new Tranche(40_000, 999_000)), 0));
+        grid.place("c", sell(3000).withPower(6000));
+        grid.runTicks(40);
+        grid.place("a", buy(4000).withPower(8000));
+        grid.runTicks(40);
+
+        grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
+        grid.runTicks(20);
+
+        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 30 * SupplySlice.ROUNDING_WH, 2000L);
     }
 }
