@@ -8,3 +8,4 @@
 - **Rejected.** The announced import would do as a start, except in a partition: it then counts depth that no round can bring, and each trade would wait for its timeout.
 - **Test.** `QueuedFillPriceTest.orderThatTakesACancelledFillsHeadroomPaysTheTranchesAfterTheCancel` passed 1,000 seeds. Without the fix, 13 of its 40 fail.
 - **Cost.** Such a fill waits for one round.
+- **On a cluster,** the original script's buy now pays £0.43.

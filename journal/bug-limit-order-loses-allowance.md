@@ -7,3 +7,4 @@
 - **Fix.** While the order waits for depth, its request accepts the rents that it would accept at the supply point's price. The curves are rebuilt when that demand ends.
 - **Test.** `QueuedFillPriceTest.limitOrderBelowACongestedParentGetsTheRestOfItsTranche`, which fails without the fix.
 - **Cost.** The allowance is idle during that round, and each round with such a demand adds a routine scan.
+- **On a cluster,** the original script's order now gets 1.97 kWh, as it does without congestion.

@@ -8,3 +8,4 @@
 - **Test.** `ForecastPricePropertiesTest`, with the forecast at each level and both sides. Without the fix, 22 of its 40 seeds fail.
 - **Cost.** Such a buy waits for the two rounds of a new curve.
 - **Limit.** `audit` cannot find this. The logs do not say when a curve reached a feeder, so it accepts either curve for a minute.
+- **On a cluster,** all nine orders of the original script now pay £0.20.
