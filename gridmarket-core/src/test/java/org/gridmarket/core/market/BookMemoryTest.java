@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -18,10 +19,12 @@ import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BookMemoryTest {
     private static final int SLOT_COUNT = 10;
+    private static final int LOW_POWER_SLOT_COUNT = 40;
+    private static final long LOW_POWER_LIMIT_WATTS = 20_000;
 
     @Test
     void estimateIncludesTheFillsOfQueuedOrders() {
@@ -48,42 +51,62 @@ class BookMemoryTest {
                 .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"NONE", "CRITICAL"})
-    void lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull(MemoryPressure laterPressure) {
-        int slotCount = 40;
+    /**
+     * Frees headroom in steps far below the orders' power, and checks that the estimate stays near or below the memory limit.
+     *
+     * @param memoryLimitPercent the limit, relative to the estimate of the queued orders
+     */
+    private static TestGrid fillAtLowPowerWithinEstimate(int memoryLimitPercent, boolean isLimitEnforced) {
         long fillWatts = 100;
         String[] deviceIds =
                 IntStream.range(0, 200).mapToObj(index -> "device-" + index).toArray(String[]::new);
-        long limitWatts = fillWatts * deviceIds.length;
-        TestGrid grid = GridBuilder.describeFeeder(limitWatts)
+        TestGrid grid = GridBuilder.describeFeeder(LOW_POWER_LIMIT_WATTS)
                 .set(Parameter.HORIZON_HOURS, 24)
                 .setSuppliedHours(24)
                 .addDevices("feeder", deviceIds)
                 .build();
         grid.setChecksEnabled(false);
-        grid.apply(new Operation.SetMargin("feeder", limitWatts));
+        grid.apply(new Operation.SetMargin("feeder", LOW_POWER_LIMIT_WATTS));
         grid.runTicks(4);
         long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
         for (String deviceId : deviceIds) {
             grid.place(
                     deviceId,
-                    buy(slotCount * fillWatts / 2)
-                            .withPower(slotCount * fillWatts)
-                            .withSlots(1, slotCount));
+                    buy(LOW_POWER_SLOT_COUNT * fillWatts / 2)
+                            .withPower(LOW_POWER_SLOT_COUNT * fillWatts)
+                            .withSlots(1, LOW_POWER_SLOT_COUNT));
         }
         long queuedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
 
-        grid.getShards().get(0).getEngine().setMemoryPressure(MemoryPressure.CRITICAL);
-
+        long usedBytes = queuedBytes;
+        long limitBytes = queuedBytes * memoryLimitPercent / 100;
         // Each step frees fillWatts, which one order takes in all its slots.
-        for (long marginWatts = limitWatts - fillWatts; marginWatts >= 0; marginWatts -= fillWatts) {
+        for (long marginWatts = LOW_POWER_LIMIT_WATTS - fillWatts; marginWatts >= 0; marginWatts -= fillWatts) {
+            boolean isFull = isLimitEnforced && usedBytes >= limitBytes;
+            grid.getShards()
+                    .get(0)
+                    .getEngine()
+                    .setMemoryPressure(isFull ? MemoryPressure.CRITICAL : MemoryPressure.NONE);
             grid.apply(new Operation.SetMargin("feeder", marginWatts));
             grid.runPriceRounds();
+            usedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
+            assertThat(Math.max(queuedBytes, Math.min(usedBytes, limitBytes)))
+                    .isCloseTo(usedBytes, withinPercentage(25));
         }
+        return grid;
+    }
 
-        assertThat(queuedBytes)
-                .isCloseTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes, withinPercentage(25));
+    @Test
+    @ExpectedFailure("a queued order reserves only the fills that it needs at full power")
+    void estimateIncludesTheLowPowerFillsOfQueuedOrders() {
+        fillAtLowPowerWithinEstimate(100, /* isLimitEnforced= */ false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, NONE", "100, CRITICAL", "110, NONE", "110, CRITICAL"})
+    void lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull(int memoryLimitPercent, MemoryPressure laterPressure) {
+        int slotCount = LOW_POWER_SLOT_COUNT;
+        TestGrid grid = fillAtLowPowerWithinEstimate(memoryLimitPercent, /* isLimitEnforced= */ true);
 
         grid.getShards().get(0).getEngine().setMemoryPressure(laterPressure);
         int lastSlot = laterPressure == MemoryPressure.NONE ? 1 : slotCount;
@@ -91,7 +114,7 @@ class BookMemoryTest {
             if (slot <= lastSlot) {
                 grid.advanceTo(TestGrid.toSlotMillis(slot));
             }
-            assertThat(grid.getFlowWatts("feeder", slot)).as("slot %d", slot).isEqualTo(limitWatts);
+            assertThat(grid.getFlowWatts("feeder", slot)).as("slot %d", slot).isEqualTo(LOW_POWER_LIMIT_WATTS);
         }
     }
 
