@@ -144,6 +144,56 @@ class SequencerTest {
         assertThat(refusalCounts).containsOnlyKeys("herd");
         assertThat(log.maxQuoteAgeMillis).isLessThan(500);
         assertThat(maxLatencyMillis.get("single")).isLessThan(750);
+
+        log.excessLagEntries = 0;
+        runLoad(1000, 500);
+        log.appliedCommandCount = 0;
+        runLoad(2000, 500);
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(log.appliedCommandCount * COMMAND_NANOS))
+                .isGreaterThan(1900);
+    }
+
+    /** A follower needs as much CPU as its leader, and gets what the equally loaded leader on its own core leaves. */
+    @Test
+    @ExpectedFailure(
+            "slow ticks take two thirds of the core whatever the lag, so a successor's backlog grows without a bound")
+    void failoverBacklogStaysBoundedOnASaturatedCell() {
+        log.excessLagEntries = 5000;
+        log.tickCostMillis = 300;
+        int durationMillis = 60_000;
+        runLoad(durationMillis, 0);
+
+        long leaderMillis = TimeUnit.NANOSECONDS.toMillis(log.appliedTickNanos);
+        long followerMillis = durationMillis - leaderMillis;
+        assertThat(leaderMillis - followerMillis).as("backlog in milliseconds").isLessThan(2000);
+    }
+
+    /** The followers fill the core, and their garbage collections usually take up to 60 ms. */
+    @Test
+    void latencyIsNormalWhileFollowersApplyAHerd() {
+        assertNormalLatencyDuringCatchUp(60);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a follower that applies a herd can cause garbage collections of 89 ms, which stop its node's leader too")
+    void latencyIsNormalDuringTheLongestCollectionsAfterAHerd() {
+        assertNormalLatencyDuringCatchUp(89);
+    }
+
+    private void assertNormalLatencyDuringCatchUp(long collectionMillis) {
+        log.cpuUtilization = 1;
+        log.roundClock.setSpareUtilization(0.2);
+        log.tickCostMillis = 15;
+        runLoad(2000, 4);
+        maxLatencyMillis.clear();
+        for (int collection = 0; collection < 5; collection++) {
+            log.pauseProcess(collectionMillis);
+            runLoad(2210, 4);
+        }
+
+        assertThat(maxLatencyMillis.get("herd")).isLessThanOrEqualTo(100);
     }
 
     @Test
@@ -333,6 +383,11 @@ class SequencerTest {
             entryCount++;
             maxBacklogMillis =
                     Math.max(maxBacklogMillis, TimeUnit.NANOSECONDS.toMillis(busyUntilNanos - committedNanos));
+        }
+
+        void pauseProcess(long pauseMillis) {
+            busyUntilNanos =
+                    Math.max(busyUntilNanos, time.getMonotonicNanos()) + TimeUnit.MILLISECONDS.toNanos(pauseMillis);
         }
 
         private long getTickNanos(Proposal proposal) {

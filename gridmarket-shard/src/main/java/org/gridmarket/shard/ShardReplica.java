@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.control.NodeResponse;
@@ -248,19 +249,21 @@ public final class ShardReplica {
 
     /** Returns the most by which a follower on this node exceeds its tolerated lag, or 0 if each replica has a core. */
     long getNodeExcessLagEntries() {
-        if (node.cpu().getCoreCount() >= node.replicas().size()) {
-            return 0;
-        }
-        return node.replicas().stream()
-                .mapToLong(ShardReplica::getExcessLagEntries)
-                .reduce(0, Math::max);
+        return computeExcessLagEntries(
+                node.cpu().getCoreCount(),
+                node.replicas().size(),
+                node.replicas().stream()
+                        .filter(replica -> replica.leader == null)
+                        .map(replica -> replica.getLog().getStatus()));
     }
 
-    private long getExcessLagEntries() {
-        if (leader != null) {
-            return 0;
-        }
-        ReplicaStatus status = getLog().getStatus();
+    static long computeExcessLagEntries(int coreCount, int replicaCount, Stream<ReplicaStatus> followerStatuses) {
+        return coreCount >= replicaCount
+                ? 0
+                : followerStatuses.mapToLong(ShardReplica::getExcessLagEntries).reduce(0, Math::max);
+    }
+
+    private static long getExcessLagEntries(ReplicaStatus status) {
         // A standby has as long again to copy a snapshot, or to start catching up.
         long deferrableEntries = status.hasDeferredEntries() ? 2 * StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
         long lagEntries = status.lastLogIndex() - Math.max(status.appliedIndex(), status.snapshotIndex());
@@ -376,7 +379,11 @@ public final class ShardReplica {
                 currentLeader.publish(index, entry, outcome);
             }
             recordLoad(index, outcome, System.nanoTime() - startNanos);
-            node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
+            long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
+            node.standbyPolicy().recordApply(isStandby(), cpuNanos);
+            if (currentLeader != null) {
+                node.standbyPolicy().recordLeaderShare(cpuNanos);
+            }
         }
 
         /**
