@@ -45,5 +45,6 @@ Each build ran once, on cores that it shared with other work. The second also ha
 | Longest wait of a command after the kill | 4.9 s | 41 s |
 
 Memory holds, but the load is beyond these nodes' CPU. They were saturated, leaders changed without a fault, and quotes often aged past 1 s.
-In the second run, the killed leader's standby first had to apply 3,700 deferred entries. That is open. It has no test, because `StandbyPolicy`
-sees neither the backlog nor the time that it takes to apply.
+In the second run, the killed leader's standby first had to apply 3,700 deferred entries. That is open. An elected replica
+hands over to a follower with half its backlog, and none did, so by inference the executing follower was far behind too. Slow ticks take two thirds of a core whatever the lag, and a
+follower needs as much again. Fewer ticks would age the quotes further. `SequencerTest.failoverBacklogStaysBoundedOnASaturatedCell` is an expected failure for it.

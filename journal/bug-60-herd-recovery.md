@@ -13,10 +13,35 @@ Afterwards one of 320,000/s got 39,000, and its slowest second had 79,000 decisi
 
 **Cost:** While a follower lags, any client's commands can wait 500 ms more. Once a client has had a retry-after, more of its backlog waits in its own memory.
 
+## Latency after the herd
+
+The executing follower ends a herd about 500 entries behind, and the standby further. For the next 20 s or more they apply the herd, at low priority, and fill the core.
+Their garbage stops the leader too. In the collectors' logs, young pauses rose from about 20 ms to between 45 and 60 ms, and once to 89 ms, and came every 2.2 s on each node.
+A second's p99 was about 55 ms plus its longest pause. The full core also chose rounds of 40 ms, although the present load did not need that CPU.
+
+| Attempt, one run each from 13,000 commands/s | Result |
+|---|---|
+| `MaxTenuringThreshold=0` | The pauses stayed at 45 to 54 ms |
+| A young generation of 160 MiB | Pauses of 30 to 47 ms in every second, a worse p99, and 711 MiB of heap |
+| No rounds of 40 ms for CPU use | p99 mostly between 50 and 90 ms. Not kept, because a sustained peak was tuned with those rounds |
+
+**Fix:** Rounds stay at 20 ms while a tenth of the core goes to standbys or to catching up. A saturated node has no such CPU, so its rounds are as before.
+`SequencerTest.latencyIsNormalWhileFollowersApplyAHerd` fails without it.
+**Cost:** Up to twice as many entries at a medium load. The effect with 100 clients was not measured.
+
+| The whole scenario, from 10 s after the herd | Commands/s | Median p50, ms | Median p99, ms | Slow seconds of 20 |
+|---|---|---|---|---|
+| Before | 16,939 | 40 | 102 | 11 |
+| After | 17,465 | 28 | 96 | 9 |
+| After | 12,018 | 26 | 74 | 2 |
+
 ## Open
 
-On three cores, three builds ran once each. The first passed, and the second missed the heap's limit. The last cleared its backlog in 5 s, but p99 then passed
-100 ms too often for five normal seconds in a row. It had been up to 93 ms before the herd. The cause was not isolated.
+That fix is partial, and only the last of those runs met the latency limit. The longest pauses still pass 100 ms, which is an expected failure in `SequencerTest`.
+The load generator had one core in these runs and filled it, so some of the delay may be its own.
+
+In all three, the herd that finds the capacity left 516 to 652 MiB after a young collection. That figure includes promoted garbage: a node held 181 MB of live objects
+15 s after a smaller herd. Only the scenario shows it.
 
 With three nodes on one core, the scenario still fails. Ticks and three JVMs' compilers saturate that core with no command at all, and p99 is over 100 ms before the herd.
 `SequencerTest` has an expected failure for each of two causes:
