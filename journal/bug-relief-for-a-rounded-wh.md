@@ -6,4 +6,5 @@
   power in a half hour, the order seemed 1 Wh short, and again after each purchase.
 - **Fix:** It counts the difference of the rounded totals, as the fill does.
 - **Test:** `ReliefRoundingTest`, which fails without the fix. Of 10,000 seeds, 13 had over 1,000 events, and 12 of them now have under 300.
+  In the other, needed relief trades in steps of the 5 W that a substation has spare.
 - **Cost:** None measured.

@@ -77,11 +77,23 @@ public final class SupplyAudit {
         Money money = Money.ZERO;
         boolean unbalanced;
 
+        /** What curtailed energy was worth less on its slices than to the supplier. The spread can lose that before the next round. */
+        BigInteger reversedSpread = BigInteger.ZERO;
+
+        /** The negative spreads of relief trades, which their other sides may not have offset. */
+        BigInteger reliefSpread = BigInteger.ZERO;
+
+        BigInteger computeSpreadAtSliceValues() {
+            return money.supplySpread().add(reversedSpread);
+        }
+
         void add(Slot other) {
             history.addAll(other.history);
             rentPayments.addAll(other.rentPayments);
             money = money.plus(other.money);
             unbalanced |= other.unbalanced;
+            reversedSpread = reversedSpread.add(other.reversedSpread);
+            reliefSpread = reliefSpread.add(other.reliefSpread);
         }
     }
 
@@ -166,16 +178,19 @@ public final class SupplyAudit {
 
     /** Must precede the event of the posting. */
     public void accept(Posting posting) {
-        if (RentPayments.computeRent(posting) != 0) {
+        if (posting.energyWh() == 0 && posting.supplyAmount() == 0) {
+            // Only the reversal of a curtailment's spread has neither.
+            Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
+            slot.reversedSpread = slot.reversedSpread.add(BigInteger.valueOf(Math.max(0, -posting.supplySpread())));
+        } else if (RentPayments.computeRent(posting) != 0) {
             rentPostings.add(posting);
         }
     }
 
     void addRelief(Posting posting, long marketMillis) {
-        getTree(posting.feederId())
-                .getSlot(posting.slotStartMillis())
-                .rentPayments
-                .addPosting(posting, marketMillis);
+        Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
+        slot.rentPayments.addPosting(posting, marketMillis);
+        slot.reliefSpread = slot.reliefSpread.add(BigInteger.valueOf(Math.min(0, posting.supplySpread())));
     }
 
     public void accept(SettlementRow row) {
@@ -235,8 +250,9 @@ public final class SupplyAudit {
 
         BigInteger computeDeviation() {
             BigInteger underpayment = getClosestCost().subtract(slot.money.paidToSupply());
-            BigInteger deviation =
-                    slot.unbalanced ? underpayment.subtract(slot.money.supplySpread()) : underpayment.abs();
+            BigInteger deviation = slot.unbalanced
+                    ? underpayment.subtract(slot.computeSpreadAtSliceValues()).add(slot.reliefSpread)
+                    : underpayment.abs();
             return deviation.subtract(rounding).max(BigInteger.ZERO);
         }
     }
@@ -326,7 +342,7 @@ public final class SupplyAudit {
         Money money = comparison.slot.money;
         BigInteger rent = money.computeNetworkRent();
         BigInteger paid = money.paidToSupply()
-                .add(money.supplySpread())
+                .add(comparison.slot.computeSpreadAtSliceValues())
                 .add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
         if (paid.add(comparison.rounding).compareTo(comparison.cost.lowest()) >= 0) {
             return;

@@ -158,7 +158,7 @@ final class Trader {
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = removePaidEnergy(order, fill, -energyWh);
         long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
-        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, FillKind.RELEASE, false, 0);
+        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
         long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
         book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
         int sign = orders.getDirection(order).getSign();
@@ -269,7 +269,8 @@ final class Trader {
             case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
             case CURTAILMENT -> minAmount;
         };
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, kind, crossed, surplusWh);
+        long unpaidSpread = kind == FillKind.CURTAILMENT ? reverseSpread(order, slot, -energyWh) : 0;
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh) - unpaidSpread;
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.RELEASE) {
             book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
@@ -279,6 +280,19 @@ final class Trader {
         }
         updateFill(
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
+    }
+
+    /** Offsets and returns the spread that a curtailment of {@code energyWh} is about to post, because no device pays it. */
+    private long reverseSpread(int order, int slot, int energyWh) {
+        long spread = book.maker.computeSpread(
+                Horizon.toRow(slot, orders.getDirection(order).getOpposite()), energyWh);
+        if (spread != 0) {
+            long[] oldAccounts = book.beginPosting(slot);
+            book.ledger.postSupplySpread(slot, -spread);
+            book.ledger.postReleaseMargin(slot, spread);
+            book.emitPosting(slot, oldAccounts, 0);
+        }
+        return spread;
     }
 
     /** Takes {@code energyWh} out of the fill's prices, and returns what the device paid for it. */
@@ -315,24 +329,12 @@ final class Trader {
 
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
     private long postTrade(
-            int order,
-            int slot,
-            int energyWh,
-            long minAmount,
-            long maxAmount,
-            FillKind kind,
-            boolean crossed,
-            int surplusWh) {
+            int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
         Direction direction = orders.getDirection(order);
         int importWh = direction.getSign() * energyWh;
         long[] oldAccounts = book.beginPosting(slot);
         int surplusImportWh = direction.getSign() * surplusWh;
-        // A curtailment cannot wait for depth and its device pays no spread, so its value is the supplier's amount.
-        long unpaidSpread = kind == FillKind.CURTAILMENT
-                ? book.maker.computeSpread(Horizon.toRow(slot, direction.getOpposite()), -energyWh)
-                : 0;
-        book.ledger.postSupplySpread(slot, -unpaidSpread);
-        long value = book.maker.trade(slot, importWh - surplusImportWh, crossed) - unpaidSpread;
+        long value = book.maker.trade(slot, importWh - surplusImportWh, crossed);
         if (surplusWh != 0) {
             value += book.maker.trade(slot, surplusImportWh, false);
         }

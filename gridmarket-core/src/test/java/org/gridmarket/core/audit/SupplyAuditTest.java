@@ -2,6 +2,7 @@ package org.gridmarket.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -71,6 +72,17 @@ class SupplyAuditTest {
     void allowsOnePercentInEitherDirection(double paidShare, int expectedViolationCount) {
         assertThat(settleAndCheck((long) (COST * paidShare))).isOne();
         assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
+    }
+
+    @Test
+    void negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot() {
+        feederShard.addRelief(
+                new Posting("feeder", SLOT_MILLIS, 1, COST, COST, List.of(COST, -COST), -COST), SLOT_MILLIS);
+        BigInteger zero = BigInteger.ZERO;
+        feederShard.acceptOpenSlot(new SettlementRow(
+                SLOT_MILLIS, "feeder", new Money(zero, zero, zero, zero, zero, BigInteger.valueOf(-COST))));
+        settleAndCheck(COST);
+        assertViolationCounts(0, 0);
     }
 
     @ParameterizedTest

@@ -119,6 +119,25 @@ class MoneyPropertiesTest {
         assertThat(grid.listSupplyViolations()).isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void auditAcceptsCurtailments(long seed) {
+        buildGrid(seed, 8000);
+        // The audit allows either curve for a trade near the publication.
+        IntStream.range(0, 10).forEach(index -> grid.advanceTo(grid.getMarketMillis() + 5000));
+        IntStream.range(0, 20).forEach(index -> placeOrder());
+        grid.runTicks(random.nextInt(40));
+        grid.setLimits(chooseElement(grid.listMarketIds()), random.nextInt(1000, 8000), random.nextInt(1000, 8000));
+        grid.runTicks(random.nextInt(5));
+        if (random.nextBoolean()) {
+            addFeeder();
+        }
+        runUntilTradingEnds();
+
+        grid.finishAudit();
+        assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
     /** Several homes trade in a slot of their own, whose curve is replaced before the next tick. */
     private void checkLastTickOfCurve() {
         int slot = SLOT_COUNT;

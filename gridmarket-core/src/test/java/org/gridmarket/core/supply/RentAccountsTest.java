@@ -8,17 +8,23 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Trades that pass an edge of a feeder's slice, but not of the supply point, move no money between the operator's accounts. */
+/** The operator's accounts after relief or a curtailment near a tranche edge. */
 class RentAccountsTest {
     private static TestGrid createTree(int shardCount) {
         TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
@@ -28,6 +34,10 @@ class RentAccountsTest {
         grid.publishSupply(
                 "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(4000, 11_000), new Tranche(40_000, 400_000));
         grid.runPriceRounds();
+        // The audit allows either curve for a trade near the publication.
+        for (int minute = 1; minute <= 10; minute++) {
+            grid.advanceTo(toSlotMillis(0) + minute * TestGrid.MINUTE_MILLIS);
+        }
         return grid;
     }
 
@@ -36,11 +46,16 @@ class RentAccountsTest {
         grid.runPriceRounds();
     }
 
+    private static Money sumSettlement(TestGrid grid) {
+        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
+    }
+
     private static void assertAccountsAreZero(TestGrid grid) {
-        Money money = grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
+        Money money = sumSettlement(grid);
         assertThat(List.of(money.computeNetworkRent(), money.releaseMargin(), money.supplySpread()))
                 .containsOnly(BigInteger.ZERO);
         grid.finishAudit();
+        assertThat(grid.listSupplyViolations()).isEmpty();
     }
 
     @ParameterizedTest
@@ -62,11 +77,70 @@ class RentAccountsTest {
     void curtailmentPostsNoReleaseMargin(int shardCount) {
         TestGrid grid = createTree(shardCount);
         placeOrder(grid, "c", sell(10_000).withPower(20_000));
-        grid.advanceTo(toSlotMillis(0) + 10 * TestGrid.MINUTE_MILLIS);
         grid.setLimits("right", 100_000, 0);
         grid.runPriceRounds();
 
         assertThat(grid.getLastEvent("c").sumEnergyWh()).isEqualTo(10_000);
         assertAccountsAreZero(grid);
+    }
+
+    /** The new feeder takes most of the shares, so the old slices hold too much load until the next rounds. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void curtailmentOnARescaledSlicePostsNoSpread(int tickCount) {
+        TestGrid grid = createTree(1);
+        placeOrder(grid, "a", buy(5000));
+        grid.setLimits("gsp", 4000, 400_000);
+        grid.runTicks(tickCount);
+        NetworkNode node = new NetworkNode("new", "gsp", NodeKind.FEEDER, 400_000, 400_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp"), List.of()), 0);
+        grid.apply(new Operation.AddChild("gsp", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+        assertAccountsAreZero(grid);
+    }
+
+    @Test
+    void auditAcceptsCurtailmentsThatCrossAnEdgeTogether() {
+        assertThat(curtailTwoFeedersAcrossAnEdge().listSupplyViolations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("each feeder values its curtailment in the dear tranche before it can know of the other")
+    void curtailmentsThatCrossAnEdgeTogetherPostNoNegativeSpread() {
+        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge()).supplySpread())
+                .isNotNegative();
+    }
+
+    private static TestGrid curtailTwoFeedersAcrossAnEdge() {
+        TestGrid grid = createTree(1);
+        placeOrder(grid, "a", buy(5000));
+        placeOrder(grid, "c", buy(5000));
+        grid.setLimits("gsp", 0, 400_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("gsp", 1)).isZero();
+        return grid;
+    }
+
+    @Test
+    void auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff() {
+        TestGrid grid = createTree(4);
+        grid.setLimits("substation", 12_000, 100_000);
+        placeOrder(grid, "a", buy(6000).withPower(12_000));
+        placeOrder(grid, "b", buy(5000));
+        grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+        grid.place("c", sell(5000).withLimitPrice(50_000));
+        for (int tick = 0; tick < 100 && grid.sumEnergyWh("c") == 0; tick++) {
+            grid.runTicks(1);
+        }
+        grid.getNetwork().isolateMarket("left");
+        grid.runPriceRounds();
+
+        assertThat(List.of(grid.sumEnergyWh("b"), grid.sumEnergyWh("c"))).containsExactly(0L, -5000L);
+        // The fixture audits the slot as balanced, although the supplier's correction waits for the partition to heal.
+        assertThat(grid.listSupplyViolations()).allMatch(violation -> violation.startsWith("payments to the supplier"));
     }
 }
