@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,10 @@ final class ShardAudit implements StoredShard.Visitor {
     private final Set<String> changedMarketIds = new HashSet<>();
     private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
     private FlowStep step = new FlowStep();
+
+    /** {@link #hashesByIndex} has every checkpoint after this index. */
+    private long hashedAfterIndex;
+
     private long entryCount;
     private long marketMillis;
     private long quoteVersion;
@@ -97,6 +102,7 @@ final class ShardAudit implements StoredShard.Visitor {
 
     @Override
     public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
+        hashedAfterIndex = index;
         long startMillis = view.queries().getMarketMillis();
         long expiredBeforeMillis = prefix.readExpiredBeforeMillis();
         if (expiredBeforeMillis > 0) {
@@ -247,11 +253,12 @@ final class ShardAudit implements StoredShard.Visitor {
     }
 
     private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
-        StateHash replayedHash = hashesByIndex.get(entry.getStateHash().getIndex());
-        if (replayedHash != null && !replayedHash.equals(entry.getStateHash())) {
+        StateHash loggedHash = entry.getStateHash();
+        if (loggedHash.getIndex() > hashedAfterIndex
+                && !Objects.equals(loggedHash, hashesByIndex.get(loggedHash.getIndex()))) {
             violations.add(
                     Check.REPLICA_LOGS,
-                    "after entry " + replayedHash.getIndex() + ", the leader of shard " + shard.shardId()
+                    "after entry " + loggedHash.getIndex() + ", the leader of shard " + shard.shardId()
                             + " had another state than the replay");
         }
         StateHash newHash = outcome.stateHash();
@@ -259,7 +266,7 @@ final class ShardAudit implements StoredShard.Visitor {
             hashesByIndex.put(newHash.getIndex(), newHash);
         }
         if (hashesByIndex.size() > RETAINED_HASH_COUNT) {
-            hashesByIndex.pollFirstEntry();
+            hashedAfterIndex = hashesByIndex.pollFirstEntry().getKey();
         }
     }
 
