@@ -12,3 +12,7 @@
 - **Cost, and open:** If several feeders' curtailments cross an edge of the supply point together, each is valued from the announced load, and the supplier's
   correction goes to the spread instead of the margin (an expected failure). The slice's value was exact for that case if the cuts followed the feeders' shares,
   and wrong for any other large cut, even far from an edge. A curtailment's event states its margin at once, so no value is right in both cases.
+  In 1,000 random deratings, a slot's spread changed by over 1p in 358 before the fix and in 126 after it, by £179 and £66 in total.
+- **Open:** `MoneyPropertiesTest.auditAcceptsCurtailments` fails 1 of seeds 0 to 1,999, and 4 with the old value. In seed 1,482, `audit` finds the devices 5p short.
+  Its events show curtailments across an edge just after a new feeder. The cause was not traced further.
+- **On a cluster,** both scripts that showed the bug now pass.
