@@ -5,14 +5,26 @@
   amounts. Devices and the supplier were paid correctly. A curtailment just after a new feeder made the spread negative, and `audit` then failed.
 - **Cause:** Relief's rent was the difference from each side's provisional payment to the supplier, whose later correction goes to the spread. A curtailment was
   valued on the feeder's slice, although it neither waits for depth nor pays for its lack.
-- **Fix:** Both sides of relief compute their rent from the lot's energy price. A curtailment's value is the supplier's amount.
+- **Fix:** Both sides of relief compute their rent from the lot's energy price. A curtailment for the feeder's own limit is valued at the supplier's amount, and so is one
+  that an invalid slice overvalues.
 - **Test:** `RentAccountsTest`, of which five cases fail without the fix. `MoneyPropertiesTest` now requires a network rent of zero, which 12 of its 40 seeds fail without it.
 - **`audit`** relied on the old values: the slice's spread covered a later correction, and an unfunded sale's deficit was all rent. It now adds both back.
   The two audit tests of `RentAccountsTest` and `SupplyAuditTest.negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot` fail without that.
-- **Cost, and open:** If several feeders' curtailments cross an edge of the supply point together, each is valued from the announced load, and the supplier's
-  correction goes to the spread instead of the margin (an expected failure). The slice's value was exact for that case if the cuts followed the feeders' shares,
-  and wrong for any other large cut, even far from an edge. A curtailment's event states its margin at once, so no value is right in both cases.
-  In 1,000 random deratings, a slot's spread changed by over 1p in 358 before the fix and in 126 after it, by £179 and £66 in total.
-- **Open:** `MoneyPropertiesTest.auditAcceptsCurtailments` fails 1 of seeds 0 to 1,999, and 4 with the old value. In seed 1,482, `audit` finds the devices 5p short.
-  Its events show curtailments across an edge just after a new feeder. The cause was not traced further.
-- **On a cluster,** both scripts that showed the bug now pass.
+
+## No value of a curtailment is always right
+
+Its event states the margin at once, before the feeder can know what the others cut. The first fix used the supplier's amount for all curtailments. An independent
+test showed that a derating of the supply point then made the spread negative: every feeder valued its cut in the top tranche.
+`deratingOfAnAncestorPostsNoNegativeSpread` covers that.
+
+| Value | Of 1,000 random deratings, those that move a slot's spread by over 1p | Total | Defect |
+|---|---|---|---|
+| The slice's | 358 | £179 | Wrong for any large cut on one feeder |
+| The supplier's amount | 126 | £66 | A negative spread that grows with the number of feeders |
+| The slice's if an ancestor orders the cut (chosen) | 229 | £136 | The two below, which are expected failures |
+
+- An ancestor's cut that does not follow the feeders' shares still moves money from the margin to the spread.
+- Simultaneous deratings of several feeders across an edge make the spread negative. This is a cost of the fix.
+
+`MoneyPropertiesTest.auditAcceptsCurtailments` fails 1 of seeds 0 to 1,999, and 4 with the slice's value. In seed 1,482, `audit` finds the devices 5p short.
+Its events show curtailments across an edge just after a new feeder. The cause was not traced further.

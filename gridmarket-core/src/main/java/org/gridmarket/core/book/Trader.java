@@ -282,16 +282,23 @@ final class Trader {
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
     }
 
-    /** Offsets and returns the spread that a curtailment of {@code energyWh} is about to post, because no device pays it. */
+    /**
+     * Offsets and returns the spread that a curtailment of {@code energyWh} is about to post, because no device pays it. A cut that an
+     * ancestor orders keeps the spread of a valid slice: other feeders cut too, and the supplier's correction for that takes the spread.
+     */
     private long reverseSpread(int order, int slot, int energyWh) {
-        long spread = book.maker.computeSpread(
-                Horizon.toRow(slot, orders.getDirection(order).getOpposite()), energyWh);
-        if (spread != 0) {
-            long[] oldAccounts = book.beginPosting(slot);
-            book.ledger.postSupplySpread(slot, -spread);
-            book.ledger.postReleaseMargin(slot, spread);
-            book.emitPosting(slot, oldAccounts, 0);
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        boolean ordered = book.boundary.isTargetMandatory(row)
+                || book.boundary.mustCurtailAll(row)
+                || book.boundary.isAncestorDeadlocked(row);
+        long spread = book.maker.computeSpread(Horizon.toOppositeRow(row), energyWh);
+        if (spread == 0 || (ordered && !(spread < 0 && book.slices.awaitsLevel(slot)))) {
+            return 0;
         }
+        long[] oldAccounts = book.beginPosting(slot);
+        book.ledger.postSupplySpread(slot, -spread);
+        book.ledger.postReleaseMargin(slot, spread);
+        book.emitPosting(slot, oldAccounts, 0);
         return spread;
     }
 

@@ -104,21 +104,40 @@ class RentAccountsTest {
 
     @Test
     void auditAcceptsCurtailmentsThatCrossAnEdgeTogether() {
-        assertThat(curtailTwoFeedersAcrossAnEdge().listSupplyViolations()).isEmpty();
+        assertThat(curtailTwoFeedersAcrossAnEdge("left", "right").listSupplyViolations())
+                .isEmpty();
     }
 
     @Test
     @ExpectedFailure("each feeder values its curtailment in the dear tranche before it can know of the other")
     void curtailmentsThatCrossAnEdgeTogetherPostNoNegativeSpread() {
-        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge()).supplySpread())
+        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge("left", "right")).supplySpread())
                 .isNotNegative();
     }
 
-    private static TestGrid curtailTwoFeedersAcrossAnEdge() {
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "substation"})
+    void deratingOfAnAncestorPostsNoNegativeSpread(String nodeId) {
+        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge(nodeId)).supplySpread())
+                .isNotNegative();
+    }
+
+    @Test
+    @ExpectedFailure("a feeder cannot know that an ancestor's cut concerns no other feeder, and values it on its slice")
+    void deratingOfAnAncestorThatCurtailsOneFeederPostsNoReleaseMargin() {
+        TestGrid grid = createTree(1);
+        placeOrder(grid, "c", sell(10_000).withPower(20_000));
+        grid.setLimits("substation", 400_000, 0);
+        grid.runPriceRounds();
+
+        assertAccountsAreZero(grid);
+    }
+
+    private static TestGrid curtailTwoFeedersAcrossAnEdge(String... deratedIds) {
         TestGrid grid = createTree(1);
         placeOrder(grid, "a", buy(5000));
         placeOrder(grid, "c", buy(5000));
-        grid.setLimits("gsp", 0, 400_000);
+        List.of(deratedIds).forEach(nodeId -> grid.setLimits(nodeId, 0, 400_000));
         grid.runPriceRounds();
 
         assertThat(grid.getFlowWatts("gsp", 1)).isZero();
