@@ -2,9 +2,29 @@
 
 - **Found by:** An independent test of the accounts.
 - **Symptom:** Near a tranche edge, funded relief left a network rent of −£1.62, and a curtailment a release margin of −£0.855. The supply spread had the opposite
-  amounts. Devices and the supplier were paid correctly.
+  amounts. Devices and the supplier were paid correctly. A curtailment just after a new feeder made the spread negative, and `audit` then failed.
 - **Cause:** Relief's rent was the difference from each side's provisional payment to the supplier, whose later correction goes to the spread. A curtailment was
   valued on the feeder's slice, although it neither waits for depth nor pays for its lack.
-- **Fix:** Both sides of relief compute their rent from the lot's energy price. A curtailment's value is the supplier's amount.
-- **Test:** `RentAccountsTest`, of which four cases fail without the fix. `MoneyPropertiesTest` now requires a network rent of zero, which 12 of its 40 seeds fail without it.
-- **Limit:** If several feeders' curtailments cross an edge of the supply point together, the supplier's correction goes to the spread, as for any trade.
+- **Fix:** Both sides of relief compute their rent from the lot's energy price. A curtailment for the feeder's own limit is valued at the supplier's amount, and so is one
+  that an invalid slice overvalues.
+- **Test:** `RentAccountsTest`, of which five cases fail without the fix. `MoneyPropertiesTest` now requires a network rent of zero, which 12 of its 40 seeds fail without it.
+- **`audit`** relied on the old values: the slice's spread covered a later correction, and an unfunded sale's deficit was all rent. It now adds both back.
+  The two audit tests of `RentAccountsTest` and `SupplyAuditTest.negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot` fail without that.
+
+## No value of a curtailment is always right
+
+Its event states the margin at once, before the feeder can know what the others cut. The first fix used the supplier's amount for all curtailments. An independent
+test showed that a derating of the supply point then made the spread negative: every feeder valued its cut in the top tranche.
+`deratingOfAnAncestorPostsNoNegativeSpread` covers that.
+
+| Value | Of 1,000 random deratings, those that move a slot's spread by over 1p | Total | Defect |
+|---|---|---|---|
+| The slice's | 358 | £179 | Wrong for any large cut on one feeder |
+| The supplier's amount | 126 | £66 | A negative spread that grows with the number of feeders |
+| The slice's if an ancestor orders the cut (chosen) | 229 | £136 | The two below, which are expected failures |
+
+- An ancestor's cut that does not follow the feeders' shares still moves money from the margin to the spread.
+- Simultaneous deratings of several feeders across an edge make the spread negative. This is a cost of the fix.
+
+`MoneyPropertiesTest.auditAcceptsCurtailments` fails 1 of seeds 0 to 1,999, and 4 with the slice's value. In seed 1,482, `audit` finds the devices 5p short.
+Its events show curtailments across an edge just after a new feeder. The cause was not traced further.
