@@ -3,5 +3,6 @@
 - **Found by** an independent test of the clients.
 - **Showed:** a second `orders.csv` placed and cancelled an id that the first had used. The cancel was never sent, and 30 kWh were billed.
 - **Cause:** a row counted as decided if the history had a command with its content, and a cancel has no terms.
-- **Fix:** a cancel that was decided more than 1 s of real time before its row does not count.
+- **Fix:** a cancel that was decided more than 1 s of real time before its row does not count. Nor does any cancel of an order that this run places,
+  which an independent test of the fix found.
 - **Test:** `FleetRerunTest.cancelOfAReusedOrderIdIsSentOnce`, which failed without the fix.

@@ -118,11 +118,15 @@ class FleetRerunTest {
         try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             String clusterOption = "--cluster=" + cluster.getClusterFilePath();
-            for (int energyKwh : List.of(1, 2)) {
-                String time = Instant.ofEpochMilli(
-                                client.getQueries().getClock().join().readingMillis())
-                        .plusSeconds(2)
-                        .toString();
+            String time = "";
+            for (int energyKwh : List.of(1, 2, 3)) {
+                // The third file keeps the times of the second.
+                if (energyKwh < 3) {
+                    time = Instant.ofEpochMilli(
+                                    client.getQueries().getClock().join().readingMillis())
+                            .plusSeconds(2)
+                            .toString();
+                }
                 Files.writeString(
                         directory.resolve("scenario/orders.csv"),
                         ORDERS_HEADER + """

@@ -37,9 +37,8 @@ final class ScenarioFiles {
             return;
         }
         String stem = CsvTable.normalizeName(fileName).replaceFirst("s?csv$", "");
-        Pattern decoratedName = Pattern.compile(
-                "(?i)([\\p{L}\\d].*\\P{L})?" + fileName.replace(".csv", "").replace("_", "\\P{L}*")
-                        + "(\\P{L}.*)?\\.(csv|tsv|xlsx?|ods)(\\.(gz|zip))?");
+        Pattern decoratedName = Pattern.compile("(?i)([\\p{L}\\d].*\\P{L})?"
+                + fileName.replace(".csv", "").replace("_", "\\P{L}*") + ".*\\.(csv|tsv|xls[xmb]?|ods)(\\.(gz|zip))?");
         for (Path file : listFiles(directory)) {
             String name = String.valueOf(file.getFileName());
             boolean isVariant = name.matches("\\p{L}.*\\p{L}")

@@ -263,6 +263,9 @@ class ScenarioDirectoryTest {
                 "base_load_2030-01-15.csv",
                 "base_load.csv.gz",
                 "base_load",
+                "base_loads - Sheet1.csv",
+                "BaseLoadForecast.csv",
+                "base_load.xlsm",
                 "base_load.xlsx"
             })
     void rejectsMisnamedOptionalFile(String fileName) {

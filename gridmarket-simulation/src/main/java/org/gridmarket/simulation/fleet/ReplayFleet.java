@@ -10,6 +10,7 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventListener;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.scenario.Cursor;
@@ -105,6 +106,11 @@ public final class ReplayFleet extends Fleet {
         if (feederId == null) {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
         } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
+            if (row.action() == Action.PLACE && !earlierCommandCounts.isEmpty()) {
+                // No earlier cancel was that of an order which is placed only now.
+                earlierCommandCounts.remove(computeKey(
+                        new Command(row.deviceId(), 1, Action.CANCEL, row.orderId(), null, Command.NO_QUOTE)));
+            }
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
     }
