@@ -223,8 +223,10 @@ public final class EventSubscription extends Subscription {
 
     /** A subscription that began before a departure and after its arrival would omit the events in between. */
     private void failIfArrivalWasSkipped(int sourceShardId) {
-        if (startOffsetsByShardId.getOrDefault(sourceShardId, Long.MAX_VALUE)
-                < minStartOffsetsByShardId.getOrDefault(sourceShardId, 0L)) {
+        Long startOffset = startOffsetsByShardId.get(sourceShardId);
+        if (startOffset != null
+                && HistoryEpochs.precedesInEpoch(
+                        startOffset, minStartOffsetsByShardId.getOrDefault(sourceShardId, 0L))) {
             fail(new ClientException(
                     ClientException.Kind.EXPIRED,
                     "markets left shard " + sourceShardId

@@ -139,7 +139,7 @@ public final class PositionSearch {
     private synchronized void acceptPositions(Set<Integer> shardIds) {
         pendingShardIds.removeAll(shardIds);
         positionsByShardId.forEach((shardId, position) -> {
-            if (HistoryEpochs.toOffset(position) < minOffsetsByShardId.getOrDefault(shardId, 0L)) {
+            if (HistoryEpochs.precedesInEpoch(position, minOffsetsByShardId.getOrDefault(shardId, 0L))) {
                 pendingShardIds.add(shardId);
             }
         });

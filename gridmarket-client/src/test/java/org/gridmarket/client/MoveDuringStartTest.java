@@ -63,6 +63,32 @@ class MoveDuringStartTest {
         assertThat(events.getCompletion()).isNotDone();
     }
 
+    @Test
+    void moveFromAnAbandonedEpochIsIgnored() throws Exception {
+        long abandonedOffset = 1L << 45;
+        events.deliver(1, List.of(), 10);
+        events.deliverBatch(
+                2,
+                DESTINATION_BATCH.toBuilder()
+                        .putArrivalSourcePositions(1, abandonedOffset)
+                        .build());
+        assertThat(events.getCompletion()).isNotDone();
+
+        try (ScriptedCluster cluster = new ScriptedCluster();
+                GridClient client = GridClient.create(cluster.createOptions())) {
+            cluster.addedShardIds.add(2);
+            cluster.positionsByShardId.put(1, createPosition(10).build());
+            cluster.positionsByShardId.put(
+                    2,
+                    createPosition(50)
+                            .putArrivalSourcePositions(1, abandonedOffset)
+                            .build());
+
+            assertThat(client.findPresentPositions().getSelection().get().positionsByShardId())
+                    .isEqualTo(Map.of(1, 10L, 2, 50L));
+        }
+    }
+
     private static GetLeaderResponse.Builder createPosition(long position) {
         return GetLeaderResponse.newBuilder().setHistoryPosition(position);
     }

@@ -55,6 +55,15 @@ public record HistoryEpochs(List<Long> startOffsets, List<Integer> numbers, List
         return position & ((1L << OFFSET_BITS) - 1);
     }
 
+    /**
+     * Returns whether {@code position} precedes {@code offset}, a result of {@link #toOffset}, within one epoch. An offset that is far
+     * ahead has the shift of another epoch, which a forced recovery may have abandoned.
+     */
+    public static boolean precedesInEpoch(long position, long offset) {
+        long distanceBytes = offset - toOffset(position);
+        return distanceBytes > 0 && distanceBytes <= MAX_LAG_BYTES;
+    }
+
     /** Returns the offset in the history of a {@code position} that is not lost. */
     public long toHistoryOffset(long position) {
         return toOffset(position) - getOffsetShift(findEpoch(position));
