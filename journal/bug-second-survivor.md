@@ -8,3 +8,5 @@
 - **Test:** `RejoinTest.earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica`, which fails without the fix.
 - **Cost:** terms and versions exceed 2^53 after a forced recovery, so the term metric omits the epoch.
 - **Limit:** the two replicas share nothing but time. If the second host's clock is behind by more than the time between the commands, the first recovery wins.
+  Two commands in the same 10 s interval still get the same epoch. `RejoinTest.laterRecoveryWinsAlthoughItsClockIsBehind` is an expected failure.
+  The command cannot do better from its own disk, which is the same whether or not the other recovery took place.

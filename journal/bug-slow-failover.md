@@ -7,13 +7,14 @@
 | 11 s, seed 3 with moves | The checker sent its commands up to 7.9 s late, from before the fault, and every feeder of both cells waited alike | The checker was overloaded. No move was involved | No bug of the cluster |
 | 2.3 s, seed 5 with moves | 11 s after the fault began, neither cell answered or quoted for 1.8 s | Not traced. It was no failover | Open |
 | 3.9 s at a moving feeder | A deposed leader's driver logged that it lacked the package, and the move ended 3.7 s later | That driver had committed the freeze through the new leader, whose own driver had yet to get there | Fixed |
-| 2.6 and 3.6 s, late in a run | A gateway relayed the decision 2 s before the direct stream answered. In a second run, 15 of 18 stack samples of response threads were in a chain walk | A repeat of an old command reads every later event of its device, a compressed block for each, and the stream's other replies wait. A new leader has no cached positions | Open |
+| 2.6 and 3.6 s, late in a run | A gateway relayed the decision 2 s before the direct stream answered. In a second run, 15 of 18 stack samples of response threads were in a chain walk | A repeat of an old command reads every later event of its device, a compressed block for each, and the stream's other replies wait. A new leader has no cached positions | Fixed |
 
 **Fix.** A driver checks that its node still leads before it freezes or aborts (`MoveDriverTest.aDeposedLeaderDoesNotFreezeTheMarkets`, which fails without that).
 The check now applies the 2 s limit in runs with moves too, at the feeders that did not move.
 
-**Old repeats** (`OldRepeatTest`, expected failure). Replies are ordered, so a slow one cannot be passed. Answering it as retryable would still hold that
-device's later commands for the whole walk. A fix needs a stored index of decisions or skip links in the history, and was not built.
+**Old repeats.** Every replica keeps a `DecisionIndex` of each device's every 16th decision, and stores it in its snapshots. `OldRepeatTest` was an expected failure, and now
+passes unchanged. The index has at most 32,768 entries for a shard, and then doubles its stride. A retryable answer was rejected, because it would still hold the device's
+later commands, and skip links because they change the history's format.
 
 The last two rows are from this run on four busy cores, in which 3 of 12 slow leaders and none of 12 kills broke the limit. Its repeat, also before the fix and with stack sampling, waited 2.0 and 2.1 s for slow leaders and 2.7 s after a kill.
 
@@ -24,3 +25,30 @@ The last two rows are from this run on four busy cores, in which 3 of 12 slow le
 
 Seed 11 with seven nodes and 50 faults of all kinds saturated those cores. Its two kills waited 2.0 and 5.2 s. After the second, the new leaders served within 1.2 s, and most
 devices of each feeder waited, so that was no relief lock.
+
+## Waits of 2.1 s with seeds 1 and 4
+
+`fault-check --faults 20 --seed 1 --clock-speed 360 --kinds KILL_LEADER,SLOW_WRITES` reproduced such waits under slow writes, on five cores that were 90 to 99% busy.
+A build with trace lines gave these times for three slow leaders and one kill.
+
+| Step | Time, s | Change |
+|---|---|---|
+| Detecting slow writes | 0.91 to 0.98 | The lag rule began its 400 ms only after the follower had applied the entry. The rule for blocked writes begins once it has stored it (`SlowLeaderDetectorTest`) |
+| From the transfer or the suspicion until the successor serves | 0.2 to 0.4 | None |
+| Until clients connect | 0.04 to 0.2 | Since they ignore an elected replica until it serves, they had probed it only every 75 ms. For the first 3 s that is now 15 ms (`ShardLeaderTest`) |
+| Each old repeat, in the first two minutes | Up to 0.24 | The index |
+
+A first version of the new rule also chose a follower that was 50 entries behind, which then needed 1 s to serve. With it, that command waited over 2 s four times, against once before.
+The rule now needs a follower that has applied as much as the leader. That command was not run on the final version.
+
+The original commands then ran once each on those five cores. The earlier runs had shared 18 cores among three checks, so the columns do not isolate the changes.
+
+| Seed | Fault | Before, s | After, s |
+|---|---|---|---|
+| 1 | Kills | 2.08, 0.85, 2.10 | 1.58, 0.29, 0.73 |
+| 1 | Slow writes | 1.67, 1.12, 1.33 | 1.89, 1.03, 0.98 |
+| 4 | Kills | 1.00, 1.66, 0.92 | 0.32, 0.98 |
+| 4 | Slow writes | 2.10, 0.95, 1.18 | **2.19**, 1.29 |
+
+Seed 1 passed. Seed 4 **still fails** at its sixth fault, and was stopped after about 56. There each write takes 125 ms, so the leader keeps storing and applying, and with
+eight entries in flight its lag grows slowly. It transferred after 1.8 s, and why it took that long was not traced. No deterministic test shows this case.

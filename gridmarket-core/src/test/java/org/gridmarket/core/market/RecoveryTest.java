@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.Snapshots;
@@ -112,6 +113,32 @@ class RecoveryTest {
 
         assertThat(sumWatts(1, "a")).isEqualTo(expectedWatts);
         assertThat(grid.getQuote("left").version() > lostQuoteVersion).isEqualTo(recovers);
+    }
+
+    @Test
+    void marketTradesAfterTheRecoveryOfASecondSurvivor() {
+        assertSecondSurvivorTrades(1);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Each recovery adds the market time to the link's version, so the second survivor's messages look stale")
+    void marketTradesAlthoughTheFirstSurvivorWasRecoveredTwice() {
+        assertSecondSurvivorTrades(2);
+    }
+
+    private void assertSecondSurvivorTrades(int firstRecoveryCount) {
+        createGrid(0, 0, 1, 0);
+        Runnable secondRecovery = prepareRollback("left", true);
+        for (int count = 0; count < firstRecoveryCount; count++) {
+            prepareRollback("left", true).run();
+            grid.runTicks(40);
+        }
+        secondRecovery.run();
+
+        placeAndClear("a", buy(5000));
+
+        assertThat(sumWatts(1, "a")).isEqualTo(LIMIT_WATTS);
     }
 
     @Test
