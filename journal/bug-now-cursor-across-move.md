@@ -10,4 +10,4 @@
 - **Cost:** that failure also happens if the moved market is not selected.
 - **Regression:** a second tester moved a feeder between two forced recoveries of different nodes. The stored position had the abandoned epoch's random shift, the
   source never passed it, and every stream from `now` got 503. A position now counts only if it is at most 64 GiB ahead, which another epoch's is about once in 4,000 such cases.
-  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that. By reading, a subscription that meets such an arrival can still wait for its source without end.
+  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the tester's script now gets 200. By reading, a subscription that meets such an arrival can still wait for its source without end.

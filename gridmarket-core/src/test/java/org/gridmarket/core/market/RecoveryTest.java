@@ -134,6 +134,7 @@ class RecoveryTest {
             prepareRollback("left", true).run();
             grid.runTicks(40);
         }
+        grid.advanceClocks(60_000, 0);
         secondRecovery.run();
 
         placeAndClear("a", buy(5000));
