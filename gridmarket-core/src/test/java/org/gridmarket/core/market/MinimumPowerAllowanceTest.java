@@ -329,7 +329,7 @@ class MinimumPowerAllowanceTest {
                 GridBuilder.describeTree(100_000, 20_000, 20_000)
                         .assignShard("right", 1)
                         .build(),
-                TestGrid::runWithDeadlockMoves);
+                grid -> grid.runWithDeadlockMoves(30));
     }
 
     /** The sell needs only 2 kW beside the buy of its own feeder. The part-slot buy of "d" would keep those 2 kW. */

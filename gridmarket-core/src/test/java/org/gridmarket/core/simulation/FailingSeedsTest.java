@@ -22,4 +22,9 @@ class FailingSeedsTest {
     void fillBelowItsMinimumPowerKeepsItsSupplyDepth() {
         new FaultSimulation(1601, Profile.OVERLOAD).runSteps();
     }
+
+    @Test
+    void excessBelowAnOverloadIsCurtailed() {
+        new FaultSimulation(16_249, Profile.TIGHT).runSteps();
+    }
 }
