@@ -16,9 +16,17 @@ reading; the tests were not rerun. Files that only gain tests are omitted. No fa
 | `PriorityBudgetTest` | Removed with its class. `SequencerTest.leavesMostOfTheCoreToALaggingFollowerWithoutDelayingTicks` covers the new mechanism | Stricter on quote age and latency. Weaker in that the new test does not check that full throughput returns after the lag, or how `ShardReplica` computes the lag |
 | `ChangeLedgerTest`, the two tests of 0.1.0 records | The records have a client id and an applied count, as 0.1.0 stored them | Weaker for loads: only a first load must be recognized, so a repeated load's rows count as an operator's. Stricter for operators: an added feeder and a batch of forecasts must stay protected |
 
-The first two rows are resolved. `FillPriceLog` records the better tranche price from the curve that the feeder holds at the trade, and none for an amount
-with a rent or a margin. An order that lost its fills before their start excuses nothing. Three cases in `ProgressCheckerTest` must not be excused, and
-the inferred prices excused all three. That class runs seed 6591 again. Its trades have shifted, so it also runs 4162, the only one of seeds 1 to 9,000 that needed the rule.
+### Repairs
+
+Another tester, who wrote none of the repairs, read them and ran their tests on `c87c33e8`.
+
+| Check | Repair | Verdict |
+|---|---|---|
+| `ProgressChecker`, `FailingSeedsTest` | `FillPriceLog` records the better tranche price from the feeder's curve at the trade, and none for an amount with a rent or a margin. An order that lost its fills before their start excuses nothing | Resolved. `ProgressCheckerTest` has three cases that the inferred prices wrongly excused. It runs seed 6591, whose trades have shifted, and 4162, the only one of seeds 1 to 9,000 that needed the rule |
+| `BookMemoryTest` | The expected failure is back. The bound applies at every step | Resolved. The bug is open, and the test still sets the pressure, now from the estimate |
+| `AuditTest` | No snapshot, as originally. `LogComparisonTest` forces different terms | Resolved: that case fails with the old `LogComparison` |
+| `MoveAudit` | It reports a repeated repair, and one of a logged departure | Resolved for those: three tests fail with the old audit. A first repair is still trusted |
+| `SequencerTest` | It requires 95% of the core for commands after the lag. `FollowerLagTest` covers the computation | Resolved |
 
 ## Stricter
 
@@ -51,8 +59,26 @@ the inferred prices excused all three. That class runs seed 6591 again. Its trad
 
 ## `SlotTrades`
 
-`canNetToZero` kept the sums of subsets in a hash set, and did not end in useful time for some seeds. With a bit set, seeds 0 to 9,999 of
+`canNetToZero` kept the sums of subsets in a hash set, and did not end in useful time for some seeds. The bit set computes the same predicate. With it, seeds 0 to 9,999 of
 `MoneyPropertiesTest` passed. The slow seeds showed a [bug](bug-relief-for-a-rounded-wh.md).
 
 The bound after a timeout stays loose. Without it, 51 of 2,000 seeds fail. The exact price depends on which balancing rounds had reached the feeder,
 which the events do not show.
+
+## Changes after `1eeaf14e`
+
+The reader of the repairs also read these changes, up to `c87c33e8`.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `SupplyAudit`, `RentPayments` | They add back a curtailment's reversed spread and relief's negative spread | Weaker. The allowance is the engine's own posting, with no independent bound, and opposite postings do not cancel. A posting without energy or a supplier's amount skips the rent check |
+| `SnapshotTriggerTest` | The bound on a leader's replay is an expected failure at 90 s again | Weaker, because the fix was reverted. This replaces the row under "Stricter" |
+| `OpposingLimitsTest`, `MinimumPowerAllowanceTest`, on several shards | No longer expected failures. The fixture moves the markets that the engine lists as deadlocked | Weaker in that a move takes no time. The assertions are the same, and a limit that had become 60 s is 30 s again. `DeadlockMoverTest` covers real moves for a release, not for a derating |
+| `FailingSeedsTest` | Seed 16,249 was removed with its fix | Restored; it passes |
+| `ChangeLedgerTest` | Rows have the time of the 0.1.0 load, not 0 | Follows a stricter rule: a new case protects the load from an older row |
+| `ShardAudit`, `MoneyPropertiesTest`, `SliceValueTest`, `OldRepeatTest` | A hash of an entry that is no checkpoint is a violation. Network rent must be zero. Two expected failures pass | Stricter |
+| `FleetCommandTest` | The other partition's history position must be unchanged, not 0 | As strict |
+| `EventJsonTest` | The test supplies the trimmed fill | As strict: `TrimmedFillsTest` checks that the engine supplies it |
+| The other changed tests and fixtures | New parameters and extracted methods | As strict |
+| New in `SequencerTest`: `latencyIsNormalDuringTheLongestCollectionsAfterAHerd` | It injects pauses of 89 ms | It models the symptom, so shorter collections would not make it pass |
+| New in `RentAccountsTest`: `auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff` | It accepts any violation about payments to the supplier | It covers only the audit's other checks |
