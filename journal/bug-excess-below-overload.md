@@ -9,4 +9,6 @@
   parent applies that, in both directions. The timeout lets a subtree that can drain do so first, which keeps the ranks.
 - **Tests.** `NegativeCapacityTest.deratingCurtailsASiblingOfASubtreeThatCannotDrain` fails without the fix, at two levels and in both directions.
   `deratingKeepsGoldBesideASubtreeThatCanDrain` is its control. The seed passes with only this change.
-- **Cost.** Eight bytes in a parent's state. Such a derating takes 5 s longer, and can curtail a higher rank than the fills that stay firm.
+- **What failed.** An independent test found that one timer for all rows let a deadlock curtail gold in another slot at once. Each row now has its own
+  (`deadlockInOneSlotDoesNotCurtailGoldInAnother`).
+- **Cost.** A parent stores one expiry for each waiting row. Such a derating takes 5 s longer, and can curtail a higher rank than the fills that stay firm.

@@ -20,3 +20,8 @@ Seeds 1 to 25,000 of each workload then had seven failures on commit `2570d65b`.
 | `STANDARD` 6429 | An idle parent did not notice that its link had timed out. Its feeder still waited for a round in a suspended slot, and queued a command that it could fill | A parent with a stale link reports at each heartbeat, which tells its children |
 
 Those 100,000 seeds all pass on commit `ea609608`.
+
+## Open: a feeder's slice has a worse price than the supply point
+
+Of seeds 34,001 to 44,000 of two workloads, `TIGHT` 36082 and `OVERLOAD` 43719 fail on commit `0a0c108b`. In both, an order with a limit price waits in the running slot.
+It accepts the supply point's price, but its feeder has the next tranche's, and reports no demand. Why no round corrects that is not traced.

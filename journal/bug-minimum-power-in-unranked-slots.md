@@ -24,5 +24,17 @@ Each test fails without the fix. Requesting the minimum power in every slot woul
 
 - **Cost.** A parent sorts its children in more rows. Throughput was not measured. On five one-day cases of `evaluate_allocation.py`, with
   seeds 7101 and 7102, the share of the optimum moved by at most 0.1 point.
-- **What remains.** A summary has one step, the least of its queue. A larger one counts only once the smaller orders are served. A share that is
-  raised to exactly the step fills only when holdback ends.
+- **What failed.** An independent test found that the least step was reserved at the queue's top rank, so bronze beside gold took 14 kWh from silver.
+  The lowest band now decides (`bronzeGetsNoStepAtTheRankOfGoldOnItsFeeder`). The measurements above precede that correction.
+
+## Still open
+
+The same test found two more ways in which gold with a minimum power gets nothing while bronze fills. Both predate the fix, and are expected failures.
+
+| Test | Cause |
+|---|---|
+| `bronzeOnItsFeederDoesNotHideTheMinimumOfGold` | A summary has one step, the least of its queue |
+| `holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze` | Holdback leaves gold less than its minimum, and bronze books its own part meanwhile |
+
+A step for each level would not suffice, because a feeder's bronze can take any share that holdback keeps gold from using. Both need a reservation
+inside the feeder, which was not attempted.

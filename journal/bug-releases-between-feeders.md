@@ -32,7 +32,8 @@ Placement splits a substation that exceeds a shard's share of the load, which is
 - **Tests.** `DeadlockMoverTest` runs a cluster, and fails without the mover. `cancelledFillsOnTwoShardsAreReleasedBelowANarrowLimit` and
   `OpposingLimitsTest.deratingTakesEffectBetweenTheOppositeLimitsOfTwoAncestors` were expected failures, and now make the listed moves on virtual time.
   `DeadlockMovePlannerTest` covers the bounds.
-- **Evidence.** Of 8,000 random small grids with narrow limits on three shards, 227 needed a move. None then kept an excess, and moving all markets
+- **Evidence.** On three nodes, the script that showed the bug now leaves every device 0 kWh.
+  Of 8,000 random small grids with narrow limits on three shards, 227 needed a move. None then kept an excess, and moving all markets
   to one shard released nothing more. The first version followed no waiting child below a local substation, and failed that check in 92.
 - **Cost.** Clients' cancels can now cause a move, with its pause and its copy of the history. A backup used to fail during a move,
   and now starts again (`DeadlockMoverTest.backupWaitsForARunningMove`).

@@ -69,7 +69,7 @@ public final class Clearing implements Allocator {
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
         slices = new SliceBalancer(boundary);
-        deadlockTimer = new DeadlockTimer(horizon.getClock());
+        deadlockTimer = new DeadlockTimer(horizon);
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
@@ -316,8 +316,7 @@ public final class Clearing implements Allocator {
             // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
             rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
         }
-        deadlockTimer.setWaiting(!rowsToReport.isEmpty()
-                && rowsToReport.stream().anyMatch(row -> sums.get(row, Summary.DEADLOCK_COUNT) > 0));
+        deadlockTimer.setWaitingRows(rowsToReport.stream().filter(row -> sums.get(row, Summary.DEADLOCK_COUNT) > 0));
         schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {
@@ -352,7 +351,7 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
-        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row), deadlockTimer.hasExpired());
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row), deadlockTimer.hasExpired(row));
     }
 
     private void grantRow(int row) {

@@ -1,31 +1,38 @@
 package org.gridmarket.core.clearing;
 
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.Horizon;
 
-/** Measures how long a parent's curtailment has waited for a deadlocked child. No summary shows whether a deadlock can end. */
+/** Measures how long each row's curtailment has waited for a deadlocked child. No summary shows whether a deadlock can end. */
 final class DeadlockTimer {
     /** A subtree with headroom for its turns drains a row sooner. */
     private static final int TIMEOUT_MILLIS = 5000;
 
-    private final ShardClock clock;
-    private long expiryMillis = Long.MAX_VALUE;
+    private final Horizon horizon;
+    private TreeMap<Long, Long> expiryMillisByRowId = new TreeMap<>();
 
-    DeadlockTimer(ShardClock clock) {
-        this.clock = clock;
+    DeadlockTimer(Horizon horizon) {
+        this.horizon = horizon;
     }
 
-    void setWaiting(boolean waiting) {
-        expiryMillis = waiting ? Math.min(expiryMillis, clock.getRealMillis() + TIMEOUT_MILLIS) : Long.MAX_VALUE;
+    void setWaitingRows(IntStream rows) {
+        long newExpiryMillis = horizon.getClock().getRealMillis() + TIMEOUT_MILLIS;
+        TreeMap<Long, Long> expiries = new TreeMap<>();
+        rows.mapToLong(horizon::toRowId)
+                .forEach(id -> expiries.put(id, expiryMillisByRowId.getOrDefault(id, newExpiryMillis)));
+        expiryMillisByRowId = expiries;
     }
 
-    boolean hasExpired() {
-        return clock.getRealMillis() >= expiryMillis;
+    boolean hasExpired(int row) {
+        return horizon.getClock().getRealMillis()
+                >= expiryMillisByRowId.getOrDefault(horizon.toRowId(row), Long.MAX_VALUE);
     }
 
     void transfer(Codec codec) {
         if (codec.getVersion() > 2) {
-            expiryMillis = codec.transfer(expiryMillis);
+            codec.transferMap(expiryMillisByRowId, 0L, millis -> codec.transfer((long) millis));
         }
     }
 }

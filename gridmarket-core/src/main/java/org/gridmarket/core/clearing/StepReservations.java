@@ -85,7 +85,15 @@ final class StepReservations {
         return Arrays.stream(watts).sum() <= totalWatts;
     }
 
+    /** Any order of the child can take the raised share, so its lowest band with demand decides. */
     private long getRank(int index) {
-        return children[index].getSummary(row, Summary.TOP_BAND_RANK);
+        Child child = children[index];
+        int band = 0;
+        while (band < Summary.BAND_COUNT - 1
+                && child.getSummary(row, Summary.BAND_POINTS + band + 1)
+                        == child.getSummary(row, Summary.BAND_POINTS)) {
+            band++;
+        }
+        return child.getSummary(row, Summary.BAND_RANKS + band);
     }
 }

@@ -9,6 +9,7 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -112,6 +113,55 @@ class MinimumPowerAllowanceTest {
         assertThat(Math.abs(grid.sumEnergyWh("fixed"))).isEqualTo(7000);
         assertThat(Math.abs(grid.sumEnergyWh(bronzeId))).isEqualTo(33_000);
         grid.finishAudit();
+    }
+
+    @Test
+    void bronzeGetsNoStepAtTheRankOfGoldOnItsFeeder() {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
+        queueFixedOrder(grid, "gold", 11_000, buy(3300).withLevel(ServiceLevel.GOLD));
+        queueFixedOrder(grid, "bronze", 7000, buy(14_000).withLevel(ServiceLevel.BRONZE));
+        grid.place("c", buy(44_000).withPower(22_000).withSlots(8, 11).withLevel(ServiceLevel.SILVER));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 12_000, 12_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("bronze")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("a summary has only the least step of its queue, which is that of the bronze order")
+    void bronzeOnItsFeederDoesNotHideTheMinimumOfGold() {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
+        queueFixedOrder(grid, "gold", 7000, buy(3500).withLevel(ServiceLevel.GOLD));
+        for (String deviceId : List.of("a", "c")) {
+            grid.place(deviceId, buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        }
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 10_000);
+        grid.advanceThroughGates(12);
+
+        assertThat(grid.sumEnergyWh("gold")).isEqualTo(3500);
+    }
+
+    @Test
+    @ExpectedFailure("holdback leaves gold less than its minimum power, and a feeder reserves nothing for it")
+    void holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 8000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .build();
+        queueFixedOrder(grid, "gold", 7000, buy(7000).withLevel(ServiceLevel.GOLD));
+        grid.place("a", buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+
+        grid.advanceThroughGates(12);
+
+        assertThat(grid.sumEnergyWh("gold")).isEqualTo(7000);
+    }
+
+    private static void queueFixedOrder(TestGrid grid, String deviceId, int watts, TestOrder order) {
+        grid.enrolDevice(new Device(deviceId, "home-" + deviceId, "left", DeviceKind.BATTERY, watts, watts, watts));
+        grid.place(deviceId, order.withPower(watts).withSlots(8, 11));
     }
 
     /** Returns two substations below a limit of 20 kW. Each feeder has a device of its name, and "north-0" also "fixed", of 7 kW. */

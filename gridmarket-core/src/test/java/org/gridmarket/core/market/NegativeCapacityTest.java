@@ -12,6 +12,8 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
@@ -195,8 +197,52 @@ class NegativeCapacityTest {
         assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
+    /** No sibling can remove the excess of slot 1. In slot 2 the sell is on the buy's own feeder, so the subtree can drain. */
+    @Test
+    void deadlockInOneSlotDoesNotCurtailGoldInAnother() {
+        TestGrid grid = createCoveredOverload(Side.BUY, "c");
+        setLimitsInSlot(grid, "substation", 2, 20_000, 20_000);
+        grid.apply(new Operation.SetBaseLoad("substation", List.of(new BaseLoad(toSlotMillis(2), -3000))));
+        grid.runPriceRounds();
+        placeInSecondSlot(grid, "a", buy(3000).withLevel(ServiceLevel.BRONZE));
+        placeInSecondSlot(grid, "b", sell(1500));
+        placeInSecondSlot(grid, "e", buy(2000).withLevel(ServiceLevel.GOLD));
+        setLimitsInSlot(grid, "substation", 2, 0, 0);
+        grid.runPriceRounds();
+        setLimitsInSlot(grid, "primary", 1, 1000, 40_000);
+        grid.apply(new Operation.SetBaseLoad(
+                "primary", List.of(new BaseLoad(toSlotMillis(1), 2000), new BaseLoad(toSlotMillis(2), 0))));
+        grid.runTicks(60);
+        assertThat(grid.getChangeStatus("primary").excessWatts()).isEqualTo(1000);
+        assertThat(grid.getFlowWatts("primary", 2)).isEqualTo(7000);
+        int eventCount = grid.listEvents("e").size();
+
+        setLimitsInSlot(grid, "primary", 2, 1000, 40_000);
+        grid.runTicks(60);
+
+        assertThat(grid.getFlowWatts("primary", 2)).isEqualTo(4000);
+        assertThat(grid.listEvents("e")).hasSize(eventCount);
+    }
+
+    private static void setLimitsInSlot(TestGrid grid, String nodeId, int slot, long importWatts, long exportWatts) {
+        grid.apply(new Operation.SetLimit(
+                nodeId, toSlotMillis(slot), toSlotMillis(slot + 1), importWatts, exportWatts, true));
+    }
+
+    private static void placeInSecondSlot(TestGrid grid, String deviceId, TestOrder order) {
+        grid.submit(deviceId, Action.PLACE, "second", order.withSlots(2, 2), Command.NO_QUOTE);
+        grid.runPriceRounds();
+    }
+
     /** Takes 3 kW from {@code nodeId}, which carries 4 kW of gold and the 3 kW of bronze that cover the substation's base load. */
     private static TestGrid derateAboveCoveredOverload(String nodeId, Side side, String oppositeDeviceId) {
+        TestGrid grid = createCoveredOverload(side, oppositeDeviceId);
+        grid.setLimits(nodeId, side == Side.BUY ? 1000 : 40_000, side == Side.BUY ? 40_000 : 1000);
+        assertChangesBecomeEffective(grid);
+        return grid;
+    }
+
+    private static TestGrid createCoveredOverload(Side side, String oppositeDeviceId) {
         long sign = side.getDirection().getSign();
         TestGrid grid = new GridBuilder()
                 .addNode("gsp", null, 40_000)
@@ -218,11 +264,7 @@ class NegativeCapacityTest {
         grid.setLimits("substation", 0, 0);
         grid.runPriceRounds();
         assertThat(grid.sumEnergyWh(oppositeDeviceId)).isEqualTo(-sign * 1500);
-        assertThat(grid.getFlowWatts(nodeId, 1)).isEqualTo(sign * 7000);
-
-        grid.setLimits(nodeId, side == Side.BUY ? 1000 : 40_000, side == Side.BUY ? 40_000 : 1000);
-
-        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(sign * 7000);
         return grid;
     }
 
