@@ -9,3 +9,13 @@
 - **Test.** `QueuedFillPriceTest.orderThatTakesACancelledFillsHeadroomPaysTheTranchesAfterTheCancel` passed 1,000 seeds. Without the fix, 13 of its 40 fail.
 - **Cost.** Such a fill waits for one round.
 - **On a cluster,** the original script's buy now pays £0.43.
+
+## Open: a cancel on another feeder
+
+A second test put the two homes on sibling feeders below a congested substation, and the buyer paid up to £2.00 instead of £0.20.
+
+- The substation grants the freed headroom at once, but the new level needs a round through the supply point. Between shards the grant arrives first.
+- A release executes in parts. The buyer can take the first part's headroom at the price of that moment, although the pending rest will lower it.
+
+No fix has been tried. A parent could hold such a grant until the round that its child has requested, which would delay headroom.
+`QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` is an expected failure.

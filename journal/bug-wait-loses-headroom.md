@@ -16,3 +16,16 @@
 - **Test.** `SliceValueTest.fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder`, which was an expected failure.
 - **Cost.** Such a fill pays the slice's next tranche, inside its limit price, as after a timeout.
 - **On a cluster,** the home got 2 kWh before the fix, and 3.5 kWh after it.
+
+## A recall of the margin ended the wait
+
+- **Found by** an independent test of that fix.
+- **Symptom.** A bronze order on another feeder made a waiting gold fill pay £1.44 instead of £0.24.
+- **Cause.** A reservation has a margin for the timeout, and the parent grants only the requested power. The missing margin counted as a recall.
+  A retry also checked the margin again, and without it filled at once. So did the only order of an idle network, which paid £4.18 instead of £1.20.
+- **Fix.** Only a recall of the power that the fill needs now ends the wait, and a fill that already waits needs no margin.
+- **Test.** `QueuedFillPriceTest.fillKeepsWaitingIfARecallLeavesThePowerThatItNeeds` and `orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold`,
+  which fail without the fix. On a cluster, the two original scripts now give £0.24 in 8 of 8 trees, and £1.20.
+- **Cost.** A fill without its margin can lose the energy of the seconds that it waits.
+- **Open.** A recall can cross the feeder's request on a link between shards. The feeder cannot tell whether it will outrank the other order, so it keeps the energy
+  and pays the dearer tranche. Keeping the allowance until the parent has seen the request is untried. `fillKeepsWaitingIfARecallCrossesItsRequest` is an expected failure.

@@ -31,7 +31,7 @@ Each old wording conflicts with a promise about money or acknowledged data, whic
 |---|---|---|
 | L4: a cut-off feeder keeps trading inside its allowance | A relief lock holds only its own energy and slot. All else fills, and nothing waits for a round | A change of a locked order waits, and so do its device's later commands, which must stay in order. The feeder receives the same messages whether the other side has filled or not. Accepting a cancel would let two homes [gain the premium](bug-23-withdrawn-bid.md) |
 | M10: a fill waits at most 3 s | The [3 s](bug-slow-depth-rounds.md) for depth | A new curve adds two rounds. Until they have measured the load, feeders would [sell a used-up tranche](bug-17-republished-tranche.md) |
-| M10: no wait in the running slot or at a command | No wait for a spread up to 25p. In the running slot, a fill waits only if more power can make up for it, and [keeps that headroom](bug-wait-loses-headroom.md) unless a curtailment needs it | A larger spread waits. A feeder can safely sell only its slice at once, so without a wait the home [pays a tranche](bug-34-supplier-payment.md) that the supply point has not reached |
+| M10: no wait in the running slot or at a command | No wait for a spread up to 25p. In the running slot, a fill waits only if more power can make up for it, and [keeps that headroom](bug-wait-loses-headroom.md) unless a curtailment needs it. It can lose the seconds of the wait | A larger spread waits. A feeder can safely sell only its slice at once, so without a wait the home [pays a tranche](bug-34-supplier-payment.md) that the supply point has not reached |
 | O9: the survivor of a forced recovery trades alone | It does, and a lost move is now repaired instead of only named | A survivor that restarts while it is alone waits for the command again. Its disk equals an old copy from before its peers rejoined, on which an [acknowledged order was lost](bug-survivor-old-disk.md) |
 | O11: a recovered market queues orders while it reconciles | It does if the control shard is intact and knows no later move | Otherwise it first needs every shard's leader. Its log is the same whether a market has left in the lost entries or not, and an order [acknowledged on an outdated copy](bug-15-forced-recovery.md) would be lost. Sales needed every cell before, too |
 

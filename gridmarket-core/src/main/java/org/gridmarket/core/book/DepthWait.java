@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.RowMapping;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Bits;
@@ -22,6 +23,9 @@ final class DepthWait {
 
     /** On a fast clock, a wait that begins at the gate must end before its slot starts. See journal/supply-depth.md. */
     static final int MARKET_TIMEOUT_MILLIS = 90_000;
+
+    /** A reservation adds one Wh, and a request for allowance can round one away. */
+    private static final int ROUNDING_WH = 2;
 
     private static final long NO_TARGET = Long.MAX_VALUE;
 
@@ -142,11 +146,28 @@ final class DepthWait {
         return !reservedWattsByOrder.isEmpty();
     }
 
+    boolean hasReservation(int order) {
+        return reservedWattsByOrder.containsKey((long) order) && deadlinesByOrder.containsKey((long) order);
+    }
+
     int[] listReservingOrders(Direction direction) {
         return reservedWattsByOrder.entrySet().stream()
                 .filter(entry -> direction.getSign() * entry.getValue() > 0)
                 .mapToInt(entry -> entry.getKey().intValue())
                 .toArray();
+    }
+
+    /** Returns the power that the waiting fills need now: their reservations without the margins for the timeout and for rounding. */
+    long sumNeededWatts(Direction direction) {
+        long watts = 0;
+        for (int order : listReservingOrders(direction)) {
+            long seconds =
+                    Math.min(book.orders.getDeadline(order), book.horizon.getEndSecond(0)) - book.getWindowStart(order);
+            long reservedWatts = Math.abs(reservedWattsByOrder.getOrDefault((long) order, 0L));
+            long energyWh = Units.computeEnergyWh(reservedWatts, seconds - MARKET_TIMEOUT_MILLIS / 1000) - ROUNDING_WH;
+            watts += energyWh > 0 ? Units.computePowerWatts(energyWh, seconds) : 0;
+        }
+        return watts;
     }
 
     void expireTimeout(int order) {

@@ -12,7 +12,6 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
-import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
@@ -140,7 +139,7 @@ public final class Feeder implements Allocator {
         }
         for (Direction direction : Direction.BOTH) {
             int row = Horizon.toRow(0, direction);
-            long neededWatts = book.positions.getFloor(row) + book.depthWait.sumReservedWatts(row, OrderTable.NONE);
+            long neededWatts = book.positions.getFloor(row) + book.depthWait.sumNeededWatts(direction);
             if (book.boundary.isRecalledBy(signal, row, neededWatts)) {
                 queueServer.serveReservations(direction);
             }

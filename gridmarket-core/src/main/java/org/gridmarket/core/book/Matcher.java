@@ -352,7 +352,9 @@ final class Matcher {
         if (segments.getSlot() > 0 || !book.slices.hasShare()) {
             return true;
         }
-        int seconds = getSecondsAfterWait(segment);
+        // A parent grants no margin for the timeout, and its recall of that margin does not end a wait.
+        int seconds =
+                book.depthWait.hasReservation(order) ? segments.getSeconds(segment) : getSecondsAfterWait(segment);
         return book.maker.computeSpread(getSegmentRow(order), energyWh) > MIN_COMMAND_SPREAD
                 && energyWh
                         <= Units.computeEnergyWh(

@@ -9,14 +9,17 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,9 +60,7 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("b")).isEqualTo(importWh);
-        assertThat(grid.listEvents("b").stream()
-                        .mapToLong(RecordedEvent::sumAmounts)
-                        .sum())
+        assertThat(sumAmounts("b"))
                 .isCloseTo(sumMeritOrderCosts("b", supply), within(2L * feederCount * supply.computePriceRange()));
     }
 
@@ -79,12 +80,7 @@ class QueuedFillPriceTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void limitOrderBelowACongestedParentGetsTheRestOfItsTranche(int shardCount) {
-        buildGrid(
-                8000,
-                100_000,
-                30,
-                shardCount,
-                new SupplyModel(List.of(new Tranche(4000, 6000), new Tranche(40_000, 999_000)), 0));
+        buildGrid(8000, 100_000, 30, shardCount, createSupply(6000));
         grid.place("c", sell(3000).withPower(6000));
         grid.runTicks(40);
         grid.place("a", buy(4000).withPower(8000));
@@ -94,5 +90,82 @@ class QueuedFillPriceTest {
         grid.runTicks(20);
 
         assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 30 * SupplySlice.ROUNDING_WH, 2000L);
+    }
+
+    /** The parent grants gold all that it requests, which is less than it has reserved for the end of its timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void fillKeepsWaitingIfARecallLeavesThePowerThatItNeeds(int shardCount) {
+        assertGoldPaysTheLowPriceBesideBronze(shardCount);
+    }
+
+    /** Only the bronze order's feeder is on the parent's shard. */
+    @Test
+    @ExpectedFailure("a feeder cannot tell whether its request in transit will outrank the cause of a recall")
+    void fillKeepsWaitingIfARecallCrossesItsRequest() {
+        assertGoldPaysTheLowPriceBesideBronze(2);
+    }
+
+    private void assertGoldPaysTheLowPriceBesideBronze(int shardCount) {
+        buildGrid(60_000, 100_000, 3, shardCount, createSupply(16_000));
+        publishSupply(createSupply(16_000), 1);
+
+        grid.place("a", buy(6000).withPower(22_000).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
+        grid.place(
+                "c",
+                buy(1400)
+                        .withPower(60_000)
+                        .withWindow(0, grid.getMarketMillis() + 85_000)
+                        .withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(40);
+
+        assertThat(sumAmounts("a")).isEqualTo(6000L * 4000);
+    }
+
+    @Test
+    @ExpectedFailure("a substation grants released headroom before the new level has returned from the supply point")
+    void orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt() {
+        grid = GridBuilder.describeTree(400_000, 20_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .assignShards(3)
+                .build();
+        publishSupply(createSupply(19_000), 2);
+        grid.place("c", buy(10_000).withPower(20_000));
+        grid.runTicks(40);
+        grid.place("a", buy(5000));
+        grid.runTicks(40);
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+    }
+
+    @Test
+    void orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold() {
+        buildGrid(1_000_000, 100_000, 3, 1, createSupply(16_000));
+        publishSupply(createSupply(16_000), 4);
+
+        grid.place("a", buy(30_000).withPower(22_000).withSlots(0, 3));
+        grid.runTicks(40);
+
+        long maxCommandSpread = 100_000_000;
+        assertThat(sumAmounts("a")).isLessThanOrEqualTo(30_000L * 4000 + maxCommandSpread);
+    }
+
+    private static SupplyModel createSupply(int lowPriceWatts) {
+        return new SupplyModel(List.of(new Tranche(4000, lowPriceWatts), new Tranche(40_000, 999_000)), 0);
+    }
+
+    private void publishSupply(SupplyModel supply, int endSlot) {
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(endSlot), supply.tranches().toArray(Tranche[]::new));
+        grid.runTicks(20);
+    }
+
+    private long sumAmounts(String deviceId) {
+        return grid.listEvents(deviceId).stream()
+                .mapToLong(RecordedEvent::sumAmounts)
+                .sum();
     }
 }
