@@ -9,6 +9,9 @@
 - **Rejected:** Admitting tranches by their growth. Curves grow without an operation as slots enter the horizon, and on other cells. A fixed share of the limit bounds both.
 - **Tests:** `FullDiskTest.limitsAndSupplyStopAtTheirMemoryLimitsWhileDeratingsContinue` and `oneRequestCannotExceedTheMemoryLimit`, and
   `BookMemoryTest.estimateIncludesEachMarketsCopyOfTheSupplyCurves` and `limitsCountAsAdmittedBeforeTheNextEstimate`. Each fails without the fix.
+- **Regression:** An independent test found that memory stayed full after all limits were removed, because their steps stayed and were counted. Equal steps now merge,
+  and ended limits are dropped as slots close. Both cases of `BookMemoryTest.estimateFallsWhenLimitsAreRemovedOrEnd` failed before.
+  In a rerun with 160 MiB heaps, a node then stopped once limits were refused. Its log was not kept. The estimate of 340 bytes for a limit was too low, and is now 600.
 - **Not covered:** Limits that start at once are always admitted, and thousands of replacements among them can still split a schedule.
   The tranche bound uses the heap and the market count of the root's leader, although another cell may be smaller.
 

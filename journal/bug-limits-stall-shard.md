@@ -8,4 +8,6 @@
   The slowest request for 8,000 periods then took 0.83 s, with 25 slots and including admission.
 - **Tests:** `FullDiskTest.expensiveRequestIsTruncatedSoonerOnALongerSchedule`, which fails without the budget, and
   `ChangeOrderTest.clientSendsTheRestOfATruncatedRequestInOrder`, which fails without the client's part.
-- **Cost:** Another gRPC client must send the rest itself, from about 260 such operations with 865 slots, or from 19 limits on a full schedule.
+- **Regression:** An independent test found that the previous release's client took a truncation for invalid input. The response now also has `market_moved`,
+  for which every client sends the rest.
+- **Cost:** Any other gRPC client gets that response from about 260 such operations with 865 slots, or from 19 limits on a full schedule.

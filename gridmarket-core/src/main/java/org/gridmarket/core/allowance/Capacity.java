@@ -215,9 +215,8 @@ public final class Capacity {
         return limits.createProjection(horizon.getClock().getMarketMillis());
     }
 
-    /** Includes the removed limits whose two steps are still stored. */
     public int getScheduledLimitCount() {
-        return Math.max(limits.getEntryCount(), limits.getStepCount() / 2);
+        return limits.getEntryCount();
     }
 
     private LoadRange computeRequestedRange() {
@@ -375,6 +374,8 @@ public final class Capacity {
     }
 
     void closeSlot() {
+        limits.removeEndedEntries(horizon.getStartMillis(0));
+        effectiveLimits.removeEndedEntries(horizon.getStartMillis(0));
 
         confirmedLimits.shiftRows(Horizon.ROWS_PER_SLOT);
         confirmedRowCount = Math.max(0, confirmedRowCount - Horizon.ROWS_PER_SLOT);

@@ -2,7 +2,9 @@ package org.gridmarket.core.allowance;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -141,6 +143,22 @@ final class LimitSchedule {
                         Math.max(startMillis, entry.startMillis()),
                         Math.min(endMillis, entry.endMillis()),
                         entry.watts()));
+        removeRepeatedSteps(startMillis, endMillis);
+    }
+
+    /** Removes each step in {@code [startMillis, endMillis]} that equals its predecessor, so that a removed limit frees its memory. */
+    private void removeRepeatedSteps(long startMillis, long endMillis) {
+        long firstMillis = Objects.requireNonNullElse(steps.lowerKey(startMillis), startMillis);
+        Iterator<long[]> iterator =
+                steps.subMap(firstMillis, true, endMillis, true).values().iterator();
+        long[] previous = iterator.next();
+        while (iterator.hasNext()) {
+            long[] limits = iterator.next();
+            if (Arrays.equals(limits, previous)) {
+                iterator.remove();
+            }
+            previous = limits;
+        }
     }
 
     private void writeSteps(Direction direction, long startMillis, long endMillis, long watts) {
@@ -168,8 +186,12 @@ final class LimitSchedule {
         return entries.size();
     }
 
-    int getStepCount() {
-        return steps.size();
+    void removeEndedEntries(long millis) {
+        if (entries.stream().anyMatch(entry -> entry.limit().endMillis() <= millis)) {
+            entries = entries.stream()
+                    .filter(entry -> entry.limit().endMillis() > millis)
+                    .toList();
+        }
     }
 
     long countStartedEntries(long nowMillis) {

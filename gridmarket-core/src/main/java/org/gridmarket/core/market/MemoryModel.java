@@ -25,8 +25,8 @@ public final class MemoryModel {
     /** Five arrays in the market and three in its parent, while the forecast is pending. */
     private static final long FORECAST_PERIOD_BYTES = 64;
 
-    /** An entry, and its two steps in the requested and in the effective schedule. */
-    public static final long SCHEDULED_LIMIT_BYTES = 340;
+    /** An entry and its two steps, in the requested and in the effective schedule. After a restore those share no object. */
+    public static final long SCHEDULED_LIMIT_BYTES = 600;
 
     /** A price and an edge at both ends of a market's link. Each has its own copy in a message or a snapshot, and after reading one. */
     private static final long CURVE_TRANCHE_BYTES = 16;

@@ -12,6 +12,7 @@ import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.RefusalReason;
@@ -172,6 +173,29 @@ class BookMemoryTest {
         assertThat(grid.getQueries("feeder").getAdmittedBytes() - oldAdmittedBytes)
                 .isPositive()
                 .isEqualTo(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void estimateFallsWhenLimitsAreRemovedOrEnd(boolean isRemoved) {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        grid.setChecksEnabled(false);
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        for (int index = 0; index < 200; index++) {
+            long startMillis = TestGrid.toSlotMillis(1) + index * 2000L;
+            grid.apply(
+                    new Operation.SetLimit("feeder", startMillis, startMillis + 1000, 1000, ScheduledLimit.UNCHANGED));
+        }
+        long limitBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
+
+        if (isRemoved) {
+            grid.apply(new Operation.SetLimit(
+                    "feeder", 0, TestGrid.toSlotMillis(2), ScheduledLimit.NORMAL, ScheduledLimit.NORMAL, true));
+        } else {
+            grid.advanceTo(TestGrid.toSlotMillis(3));
+        }
+
+        assertThat(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes).isLessThan(limitBytes / 10);
     }
 
     @Test
