@@ -5,4 +5,6 @@
 - **Cause:** it read at the last deadline, and a supply point posts its correction after every feeder has closed the slot.
 - **Fix:** it waits until each root has closed the ended slots.
 - **Test:** `FleetRerunTest.endedSlotIsFinalWhenTheFleetEnds`, which failed without the fix.
-- **Cost:** the end of a partition's run needs every market of the scenario to be available.
+- **Regression:** an independent test found that a partition waited for the roots of other partitions. It now waits only for those on its shards
+  (`partitionEndsWhileTheShardOfAnotherPartitionsRootIsDown`, which failed before).
+- **Cost:** a partition with a root ends only while every market below that root is available.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
@@ -164,6 +165,34 @@ class FleetRerunTest {
             assertThat(client.getQueries().getMarket("g").join().finalBeforeMillis())
                     .isGreaterThanOrEqualTo(endMillis);
             fleet.join();
+        }
+    }
+
+    @Test
+    void partitionEndsWhileTheShardOfAnotherPartitionsRootIsDown() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 6, scenario, clock)) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+                MarketMover mover = new MarketMover(client);
+                assertThat(mover.runMoves(mover.planMoves(List.of("g"), false, 6), result -> {}))
+                        .isTrue();
+            }
+            cluster.stopNode("node-5");
+            cluster.stopNode("node-6");
+
+            runCommand(
+                    0,
+                    "fleet",
+                    directory.resolve("scenario"),
+                    clusterOption,
+                    "--partition=5/6",
+                    "--until=2030-01-15T17:00:00Z",
+                    "--output-directory",
+                    directory.resolve("output"));
+
+            assertThat(directory.resolve("output/settlement.csv")).exists();
         }
     }
 

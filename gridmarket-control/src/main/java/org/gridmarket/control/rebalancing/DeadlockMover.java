@@ -51,7 +51,7 @@ public final class DeadlockMover implements AutoCloseable {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
                 for (ShardReplica replica : shards.listReplicas()) {
                     ShardLeader leader = replica.findLeader();
-                    if (leader == null) {
+                    if (leader == null || replica.isPaused()) {
                         plannersByShardId.remove(replica.getShardId());
                     } else {
                         startDueMove(replica.getShardId(), leader);

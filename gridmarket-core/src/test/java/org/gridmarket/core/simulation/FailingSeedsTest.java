@@ -1,5 +1,6 @@
 package org.gridmarket.core.simulation;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,18 @@ class FailingSeedsTest {
     @Test
     void fillBelowItsMinimumPowerKeepsItsSupplyDepth() {
         new FaultSimulation(1601, Profile.OVERLOAD).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
+    void headroomIsUsedWithTightLimits() {
+        new FaultSimulation(36_082, Profile.TIGHT).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
+    void headroomIsUsedBesideAnOverload() {
+        new FaultSimulation(43_719, Profile.OVERLOAD).runSteps();
     }
 
     @Test

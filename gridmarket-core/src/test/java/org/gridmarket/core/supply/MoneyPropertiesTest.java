@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -136,6 +137,12 @@ class MoneyPropertiesTest {
 
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("curtailments near a tranche edge move 5p from the supply spread to the release margin")
+    void auditAcceptsUnevenCurtailmentsNearAnEdge() {
+        auditAcceptsCurtailments(1482);
     }
 
     /** Several homes trade in a slot of their own, whose curve is replaced before the next tick. */

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.ControlView;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.launcher.ClusterBackup;
@@ -26,6 +28,8 @@ import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class DeadlockMoverTest {
@@ -35,8 +39,9 @@ class DeadlockMoverTest {
     @TempDir
     Path directory;
 
-    @Test
-    void cancelledFillsThatOffsetEachOtherOnTwoShardsAreReleased() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledFillsThatOffsetEachOtherOnTwoShardsAreReleased(boolean pausesCluster) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             MarketMover mover = new MarketMover(client);
@@ -63,6 +68,9 @@ class DeadlockMoverTest {
                         .join());
             }
 
+            if (pausesCluster) {
+                assertNoMoveStartsDuringAPause(new ClusterMaintenance(client));
+            }
             waitUntil(() -> listImportWatts(client).equals(List.of(0L, 0L)));
             assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
         }
@@ -88,6 +96,27 @@ class DeadlockMoverTest {
         }
         assertThat(Audit.checkCluster(backupDirectory).violations().listExamples())
                 .isEmpty();
+    }
+
+    private static void assertNoMoveStartsDuringAPause(ClusterMaintenance maintenance) throws Exception {
+        // The parent must know of the deadlock before the pause.
+        Thread.sleep(2000);
+        setPaused(maintenance, true);
+        Callable<Long> readMoveId = () -> new ControlView(maintenance.readState())
+                .findMarket("south-1")
+                .getMove()
+                .getId();
+        long moveId = await().pollDelay(Duration.ofSeconds(1)).until(readMoveId, id -> true);
+        await().during(Duration.ofSeconds(7)).atMost(Duration.ofSeconds(20)).until(readMoveId, id -> id == moveId);
+        setPaused(maintenance, false);
+    }
+
+    private static void setPaused(ClusterMaintenance maintenance, boolean paused) {
+        for (String nodeId : List.of("node-1", "node-2", "node-3")) {
+            maintenance
+                    .callNode(nodeId, NodeRequest.newBuilder().setSetPaused(paused))
+                    .join();
+        }
     }
 
     private static void placeFixedOrder(GridClient client, String deviceId, Side side) {

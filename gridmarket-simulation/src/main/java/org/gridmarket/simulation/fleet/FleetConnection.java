@@ -154,8 +154,10 @@ final class FleetConnection implements AutoCloseable {
         long nowMillis = pollClock();
         long slotStartMillis = nowMillis - nowMillis % scenario.getParameters().getSlotMillis();
         long startNanos = System.nanoTime();
+        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         for (NetworkNode root : scenario.getNetwork().getRoots()) {
-            while (Futures.await(client.getQueries().getMarket(root.id())).finalBeforeMillis() < slotStartMillis) {
+            while (partition.containsShard(table.getShardId(root.id()))
+                    && Futures.await(client.getQueries().getMarket(root.id())).finalBeforeMillis() < slotStartMillis) {
                 if (System.nanoTime() - startNanos > OUTAGE_TIMEOUT.toNanos()) {
                     throw new InvalidInputException("market '" + root.id() + "' has not closed its ended slots within "
                             + OUTAGE_TIMEOUT.toMinutes() + " minutes");
