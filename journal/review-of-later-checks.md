@@ -67,7 +67,7 @@ which the events do not show.
 
 ## Changes after `1eeaf14e`
 
-The reader of the repairs also read these changes, up to `c87c33e8`.
+The reader of the repairs also read these changes, up to `213ff11e`, `29d7edb5`, `64cd2707`, `902110a9` and `5a342217`.
 
 | Check | Change | Verdict |
 |---|---|---|
@@ -82,3 +82,6 @@ The reader of the repairs also read these changes, up to `c87c33e8`.
 | The other changed tests and fixtures | New parameters and extracted methods | As strict |
 | New in `SequencerTest`: `latencyIsNormalDuringTheLongestCollectionsAfterAHerd` | It injects pauses of 89 ms | It models the symptom, so shorter collections would not make it pass |
 | New in `RentAccountsTest`: `auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff` | It accepts any violation about payments to the supplier | It covers only the audit's other checks |
+| New in `RecoveryTest`: `marketTradesAfterTheRecoveryOfASecondSurvivor` | It failed at first, and now has 60 s of market time between the recoveries | Narrower. With no market time between them, one earlier recovery is enough to stop trading |
+| New in `QueuedFillPriceTest`: `orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold` | It allows the engine's maximum spread for a command | Looser than its name: the order may pay 83% more than the cheap tranche |
+| New in `MoneyPropertiesTest`: `auditAcceptsCurtailments` | Its default seeds omit 1,482, which fails | That seed is now an expected failure |

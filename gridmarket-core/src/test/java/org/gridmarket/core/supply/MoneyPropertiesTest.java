@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -136,6 +137,12 @@ class MoneyPropertiesTest {
 
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("audit finds the devices 5p short after curtailments across an edge just after a new feeder")
+    void auditAcceptsCurtailmentsJustAfterANewFeeder() {
+        auditAcceptsCurtailments(1482);
     }
 
     /** Several homes trade in a slot of their own, whose curve is replaced before the next tick. */
