@@ -140,8 +140,8 @@ class MoneyPropertiesTest {
     }
 
     @Test
-    @ExpectedFailure("curtailments near a tranche edge move 5p from the supply spread to the release margin")
-    void auditAcceptsUnevenCurtailmentsNearAnEdge() {
+    @ExpectedFailure("audit finds the devices 5p short after curtailments across an edge just after a new feeder")
+    void auditAcceptsCurtailmentsJustAfterANewFeeder() {
         auditAcceptsCurtailments(1482);
     }
 

@@ -16,7 +16,6 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
-import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.launcher.ClusterBackup;
@@ -101,22 +100,14 @@ class DeadlockMoverTest {
     private static void assertNoMoveStartsDuringAPause(ClusterMaintenance maintenance) throws Exception {
         // The parent must know of the deadlock before the pause.
         Thread.sleep(2000);
-        setPaused(maintenance, true);
+        maintenance.pauseCluster();
         Callable<Long> readMoveId = () -> new ControlView(maintenance.readState())
                 .findMarket("south-1")
                 .getMove()
                 .getId();
         long moveId = await().pollDelay(Duration.ofSeconds(1)).until(readMoveId, id -> true);
         await().during(Duration.ofSeconds(7)).atMost(Duration.ofSeconds(20)).until(readMoveId, id -> id == moveId);
-        setPaused(maintenance, false);
-    }
-
-    private static void setPaused(ClusterMaintenance maintenance, boolean paused) {
-        for (String nodeId : List.of("node-1", "node-2", "node-3")) {
-            maintenance
-                    .callNode(nodeId, NodeRequest.newBuilder().setSetPaused(paused))
-                    .join();
-        }
+        maintenance.resumeCluster();
     }
 
     private static void placeFixedOrder(GridClient client, String deviceId, Side side) {
