@@ -51,4 +51,4 @@ The original commands then ran once each on those five cores. The earlier runs h
 | 4 | Slow writes | 2.10, 0.95, 1.18 | **2.19**, 1.29 |
 
 Seed 1 passed. Seed 4 **still fails** at its sixth fault, and was stopped after about 56. There each write takes 125 ms, so the leader keeps storing and applying, and with
-eight entries in flight its lag grows slowly. It transferred after 1.8 s, and why it took that long was not traced. No deterministic test shows this case.
+eight entries in flight its lag grows slowly. It transferred after 1.8 s, and why it took that long was not traced. `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond` models such a lag, and is an expected failure.

@@ -17,4 +17,5 @@ The rise was not traced to one fix. Higher rates were not measured, so the figur
 0.1 point of the ranges in `docs/allocation-quality.md`. In the city's fortnight the worst 1% of homes got 89.7, 62.6 and 67.4% for gold, silver and bronze.
 
 The table above is of commit `409ca6ed` or shortly before. The same benchmark then compared `409ca6ed` with `5c17b62b`: CPU per command was 131 to 142 µs
-against 138 to 159 µs, and p99 latency 92 to 98 ms against 92 to 95 ms. The ranges overlap.
+against 138 to 159 µs, and p99 latency 92 to 98 ms against 92 to 95 ms. The ranges overlap. So do those of `ac426a1b` and `c87c33e8`: 141 to 174 µs
+against 153 to 171 µs, and 94 to 101 ms against 90 to 112 ms.
