@@ -25,3 +25,8 @@ Those 100,000 seeds all pass on commit `ea609608`.
 
 Of seeds 34,001 to 44,000 of two workloads, `TIGHT` 36082 and `OVERLOAD` 43719 fail on commit `0a0c108b`. In both, an order with a limit price waits in the running slot.
 It accepts the supply point's price, but its feeder has the next tranche's, and reports no demand. Why no round corrects that is not traced.
+
+## Seeds that still fail
+
+On `e514edf7`, an order waits beside idle headroom with seeds 21,902 and 36,082 of `TIGHT`, and 3,823 and 43,719 of `OVERLOAD`. In the two higher ones, a feeder's slice
+keeps a worse price than its supply point. None was traced further, and each is an expected failure of `FailingSeedsTest`.

@@ -37,6 +37,18 @@ class FailingSeedsTest {
     }
 
     @Test
+    @ExpectedFailure("a part-slot sell waits beside 10,268 W of idle headroom")
+    void partSlotSellUsesHeadroom() {
+        new FaultSimulation(3823, Profile.OVERLOAD).runSteps();
+    }
+
+    @Test
+    @ExpectedFailure("a sell with a limit price waits beside 7,271 W of idle headroom in the running slot")
+    void sellUsesHeadroomInTheRunningSlot() {
+        new FaultSimulation(21_902, Profile.TIGHT).runSteps();
+    }
+
+    @Test
     void excessBelowAnOverloadIsCurtailed() {
         new FaultSimulation(16_249, Profile.TIGHT).runSteps();
     }
