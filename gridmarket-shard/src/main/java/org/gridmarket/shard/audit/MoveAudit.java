@@ -23,6 +23,7 @@ final class MoveAudit {
     private final Set<String> droppedMarketIds = new HashSet<>();
 
     private final Set<Departure> departures = new HashSet<>();
+    private final Set<Long> arrivedMoveIds = new HashSet<>();
 
     private record Departure(long moveId, int shardId, String marketId) {}
 
@@ -35,7 +36,8 @@ final class MoveAudit {
 
     boolean isInTransit(MarketMove move) {
         return departuresByMoveId.containsKey(move.getId())
-                || !Collections.disjoint(droppedMarketIds, move.getMarketIdsList());
+                || (!Collections.disjoint(droppedMarketIds, move.getMarketIdsList())
+                        && move.getMarketIdsList().stream().noneMatch(shardIdsByMarketId::containsKey));
     }
 
     void acceptCreation(int shardId, String marketId) {
@@ -56,10 +58,10 @@ final class MoveAudit {
         }
 
         if (shardId != move.getDestinationShardId()) {
-            if (move.getIsRepair()) {
-                droppedMarketIds.addAll(move.getMarketIdsList());
-            } else {
+            if (!move.getIsRepair()) {
                 departuresByMoveId.put(move.getId(), step);
+            } else if (!arrivedMoveIds.contains(move.getId())) {
+                droppedMarketIds.addAll(move.getMarketIdsList());
             }
             for (String marketId : move.getMarketIdsList()) {
                 if (!departures.add(new Departure(move.getId(), shardId, marketId)) && move.getIsRepair()) {
@@ -68,13 +70,14 @@ final class MoveAudit {
                             "repairs a departure of market '" + marketId + "' that shard " + shardId
                                     + " has already logged");
                 }
-                boolean isArrivalLost = move.getIsRepair() && !shardIdsByMarketId.containsKey(marketId);
-                if (!shardIdsByMarketId.remove(marketId, shardId) && !isArrivalLost) {
+                // A shard that lost the arrival too logs a repair, whichever shard owns the market at that time.
+                if (!shardIdsByMarketId.remove(marketId, shardId) && !move.getIsRepair()) {
                     reportMove(move, "takes market '" + marketId + "' from a shard that does not own it");
                 }
             }
             return;
         }
+        arrivedMoveIds.add(move.getId());
         boolean isExpected = move.getIsRepair() || isInTransit(move);
         Step departure = move.getIsRepair() ? null : departuresByMoveId.remove(move.getId());
         if (!isExpected) {

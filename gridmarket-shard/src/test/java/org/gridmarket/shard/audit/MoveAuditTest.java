@@ -2,11 +2,15 @@ package org.gridmarket.shard.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveAuditTest {
     private static final MarketMove MOVE = MarketMove.newBuilder()
@@ -60,6 +64,38 @@ class MoveAuditTest {
 
         assertThat(violations.listExamples(Check.MOVES))
                 .containsExactly("move 7 repairs a departure of market 'feeder' that shard 1 has already logged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void acceptsTheRepairOfASkippedShardAtAnyPosition(int repairIndex) {
+        audit.acceptStep(2, new MoveAudit.Step(MOVE, 42));
+        // The lost entries moved the market from shard 2 to shard 3, and from there to shard 4.
+        MarketMove arrival = MOVE.toBuilder()
+                .setId(9)
+                .setSourceShardId(3)
+                .setDestinationShardId(4)
+                .build();
+        MarketMove repair = arrival.toBuilder().setIsRepair(true).build();
+        List<Integer> shardIds = new ArrayList<>(List.of(2, 4));
+        shardIds.add(repairIndex, 3);
+
+        for (int shardId : shardIds) {
+            if (shardId != 3) {
+                assertThat(audit.isInTransit(arrival)).isEqualTo(shardId == 4);
+            }
+            MarketMove move = shardId == 4
+                    ? arrival
+                    : repair.toBuilder().setSourceShardId(shardId).build();
+            audit.acceptStep(shardId, new MoveAudit.Step(move, 42));
+        }
+        assertThat(violations.listExamples()).isEmpty();
+
+        audit.acceptStep(
+                4,
+                new MoveAudit.Step(
+                        MOVE.toBuilder().setId(10).setSourceShardId(4).build(), 42));
+        assertThat(audit.isInTransit(arrival)).isFalse();
     }
 
     @Test
