@@ -5,3 +5,6 @@
 - **Cause:** nothing compared the nodes' cluster ids.
 - **Fix:** `replay` and `audit` exit with 2 and name the clusters.
 - **Test:** `StoredClusterTest.refusesNodesOfTwoClusters`, which failed without the fix.
+
+A later test of the same kind named the parent of a local cluster and a backup. The search ended one level above the cluster's shards, so `replay` read only
+the backup and exited with 0. It now refuses a replica at that level. `StoredClusterTest.refusesToReadOnlyTheBackupBesideACluster` failed without the fix.

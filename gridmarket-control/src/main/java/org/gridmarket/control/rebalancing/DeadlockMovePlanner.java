@@ -7,13 +7,14 @@ import java.util.Optional;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.placement.MarketPlacer;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which deadlocked market one shard takes from another. Clients can cause deadlocks, so it bounds the moves. */
 final class DeadlockMovePlanner {
     /** Releases and curtailments with headroom for their turns usually end sooner. */
     static final long DEADLOCK_TIMEOUT_MILLIS = 5000;
 
-    /** Each attempt copies the market's history, also if it then fails. */
+    /** The delay after a failed attempt, which copies the market's history all the same. */
     static final long RETRY_DELAY_MILLIS = 600_000;
 
     /** The load, relative to the mean, that these moves may give the shard. */
@@ -36,7 +37,9 @@ final class DeadlockMovePlanner {
         deadlockedIds.forEach(
                 id -> dueMillis.put(id, dueMillisByMarketId.getOrDefault(id, nowMillis + DEADLOCK_TIMEOUT_MILLIS)));
         dueMillisByMarketId = dueMillis;
-        retryMillisByMarketId.values().removeIf(millis -> millis <= nowMillis);
+        retryMillisByMarketId
+                .entrySet()
+                .removeIf(retry -> retry.getValue() <= nowMillis || hasArrived(view.findMarket(retry.getKey())));
         if (deadlockedIds.isEmpty() || view.isUpgradePending()) {
             return Optional.empty();
         }
@@ -56,6 +59,12 @@ final class DeadlockMovePlanner {
 
     void recordStart(String marketId, long nowMillis) {
         retryMillisByMarketId.put(marketId, nowMillis + RETRY_DELAY_MILLIS);
+    }
+
+    private boolean hasArrived(@Nullable MarketAssignment market) {
+        return market != null
+                && market.getShardId() == shardId
+                && !market.getMove().getRunning();
     }
 
     private double computeFreeWeight(ControlView view) {

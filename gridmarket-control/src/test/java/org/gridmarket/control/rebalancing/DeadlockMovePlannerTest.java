@@ -35,6 +35,18 @@ class DeadlockMovePlannerTest {
     }
 
     @Test
+    void successfulMoveDoesNotDelayTheNext() {
+        planner.recordStart("m2", 0);
+        state.getMarketsBuilder(1).setShardId(1);
+        selectMarketId(1000);
+
+        state.getMarketsBuilder(1).setShardId(2);
+        selectMarketId(2000, "m2");
+
+        assertThat(selectMarketId(2000 + DEADLOCK_TIMEOUT_MILLIS, "m2")).contains("m2");
+    }
+
+    @Test
     void skipsAMarketThatWouldOverloadTheShard() {
         state.getMarketsBuilderList()
                 .forEach(market -> market.getMarketBuilder().setDeviceCount(100_000));

@@ -39,6 +39,20 @@ class StoredClusterTest {
     }
 
     @Test
+    void refusesToReadOnlyTheBackupBesideACluster(@TempDir Path directory) throws IOException {
+        ControlState.Builder state = ControlState.newBuilder().setFormatVersion(ControlView.FORMAT_VERSION);
+        state.addShardsBuilder().setId(1);
+        Files.createDirectories(directory.resolve("cluster/nodes/node-1/data/shards/1"));
+        Files.createDirectories(directory.resolve("backup/shards/1"));
+        ControlStateFile.writeState(directory.resolve("backup/control-state.bin"), state.build());
+
+        new StoredCluster(directory.resolve("backup")).requireAllShards();
+        assertThatThrownBy(new StoredCluster(directory)::requireAllShards)
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("replica " + directory.resolve("cluster/nodes/node-1/data/shards/1"));
+    }
+
+    @Test
     void refusesNodesOfTwoClusters(@TempDir Path directory) throws IOException {
         for (String clusterId : List.of("original", "restored")) {
             ControlState.Builder state = ControlState.newBuilder()
