@@ -23,10 +23,13 @@ final class EndpointOptions extends NodeOptions {
      * Returns how long a leader continues without responses from a majority. With the library's value, a leader that resumes
      * from a pause sends one heartbeat and steps down, and its followers wait a second election timeout. No read relies on
      * this lease: each one confirms the leadership with a majority.
+     *
+     * <p>A leader that grows a group of one never steps down. No other replica could replace it, and the library would record
+     * {@code Long.MAX_VALUE} as the time of its last contact with a leader, and never campaign again.
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-        return ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
+        return endpoint.isOnlyOldMember() ? Integer.MAX_VALUE : ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
     }
 
     /** The library reads this whenever it decides whether to request or grant a pre-vote. */

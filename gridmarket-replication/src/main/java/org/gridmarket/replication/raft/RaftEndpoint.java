@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
@@ -174,6 +175,14 @@ public final class RaftEndpoint {
                 .toList();
     }
 
+    /** Returns whether this replica is the only member, or was so before an unfinished change of membership. */
+    boolean isOnlyOldMember() {
+        GroupMembership membership = context.storage().getMembership();
+        List<String> oldIds =
+                membership.getOldMembersCount() > 0 ? membership.getOldMembersList() : membership.getMembersList();
+        return oldIds.equals(List.of(context.transport().getNodeId()));
+    }
+
     private static long getLastIndex(AppendEntriesRequest append) {
         return append.getPrevLogIndex() + append.getEntriesCount();
     }
@@ -313,6 +322,14 @@ public final class RaftEndpoint {
         boolean couldWin = (!hasLeader || leaderMonitor.isLeaderSuspected()) && logOrder >= 0;
         if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), logOrder > 0, System.nanoTime())) {
             throw new IOException("the replica is campaigning itself, and has the lower node id");
+        }
+        if (couldWin && logOrder > 0 && !listFollowerIds().contains(senderId)) {
+            // The library refuses a candidate that this log does not name yet, although it may be the only one that can win.
+            long term = getTerm();
+            return RequestVoteResponse.newBuilder()
+                    .setTerm(term)
+                    .setGranted(vote.getTerm() >= term)
+                    .build();
         }
         return node.handlePreVoteRequest(vote);
     }
