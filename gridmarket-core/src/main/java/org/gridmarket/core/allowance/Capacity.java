@@ -244,8 +244,8 @@ public final class Capacity {
     }
 
     /** Skips the forecast versions that lost log entries may have issued. */
-    public void skipForecastVersions(long versionCount) {
-        forecastVersion += versionCount;
+    public void skipForecastVersions() {
+        forecastVersion = horizon.getClock().computeRecoveryVersion(forecastVersion);
     }
 
     /** Recomputes every row, and passes the changed ones to {@code onChange}. */

@@ -495,9 +495,9 @@ public final class Link {
         peerStartSecond = newPeerStartSecond;
     }
 
-    /** Starts recovery, and skips {@code versionCount} versions so that the peer accepts the next update. */
-    public void beginRecovery(long versionCount) {
-        sentVersion += versionCount;
+    /** Starts recovery, and skips the versions that lost entries may have sent, so that the peer accepts the next update. */
+    public void beginRecovery() {
+        sentVersion = horizon.getClock().computeRecoveryVersion(sentVersion);
         recovery.firstVersion = markChanged();
         // A peer on the same shard lost the same entries, so the two ends still agree.
         recovery.phase = localPeer == null ? RecoveryPhase.SYNCHRONIZING : RecoveryPhase.RECONCILING;

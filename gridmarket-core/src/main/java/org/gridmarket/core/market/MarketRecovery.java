@@ -20,20 +20,19 @@ import org.gridmarket.core.time.Horizon;
 final class MarketRecovery {
     private MarketRecovery() {}
 
-    /** @param versionCount more versions of any kind than the lost entries can have issued */
-    static void beginRecovery(Market market, long versionCount) {
+    static void beginRecovery(Market market) {
         market.prepareForChange();
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
-        listLinks(market).forEach(link -> link.beginRecovery(versionCount));
-        market.getBoundary().getCapacity().skipForecastVersions(versionCount);
-        market.getCorrections().skipPeriodIds(versionCount);
+        listLinks(market).forEach(Link::beginRecovery);
+        market.getBoundary().getCapacity().skipForecastVersions();
+        market.getCorrections().skipPeriodIds();
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 
     /** Starts the recovery of a market that alone has lost entries, so that it also synchronizes with the peers on its shard. */
-    static void beginSeparateRecovery(Market market, MarketRegistry registry, long versionCount) {
+    static void beginSeparateRecovery(Market market, MarketRegistry registry) {
         listLinks(market).forEach(link -> link.setLocalPeer(null));
-        beginRecovery(market, versionCount);
+        beginRecovery(market);
         registry.updateLinks(market);
     }
 
@@ -45,7 +44,7 @@ final class MarketRecovery {
         for (Link link : links) {
             if (!link.isRecovering()) {
                 // The child has joined during the recovery, and may already hold an allowance.
-                link.beginRecovery(boundary.getHorizon().getClock().getMarketMillis());
+                link.beginRecovery();
                 enterPhase(market, RecoveryPhase.SYNCHRONIZING);
             }
         }

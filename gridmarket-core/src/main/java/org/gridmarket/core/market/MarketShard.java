@@ -74,18 +74,16 @@ public final class MarketShard {
      */
     public void beginRecovery() {
         // Market time exceeds any count of lost versions, and differs between two restores of one backup.
-        long versionCount = context.clock.getMarketMillis();
-        context.clock.skipQuoteVersions(versionCount);
+        context.clock.skipQuoteVersions(context.clock.getMarketMillis());
         for (Market market : markets.listParentsFirst()) {
-            MarketRecovery.beginRecovery(market, versionCount);
+            MarketRecovery.beginRecovery(market);
         }
     }
 
     /** Like {@link #beginRecovery}, for markets that ran on after their encoding. Call it directly after their import. */
     public void beginImportRecovery(List<String> marketIds) {
-        long versionCount = context.clock.getMarketMillis();
-        context.clock.skipQuoteVersions(versionCount);
-        marketIds.forEach(id -> MarketRecovery.beginSeparateRecovery(markets.get(id), markets, versionCount));
+        context.clock.skipQuoteVersions(context.clock.getMarketMillis());
+        marketIds.forEach(id -> MarketRecovery.beginSeparateRecovery(markets.get(id), markets));
     }
 
     private void wakeAllMarkets() {

@@ -77,10 +77,10 @@ public final class ClosingCorrections {
         }
     }
 
-    /** Ends the current periods with the next update, and skips the {@code idCount} ids that lost entries may have used. */
-    public void skipPeriodIds(long idCount) {
+    /** Ends the current periods with the next update, and skips the ids that lost entries may have used. */
+    public void skipPeriodIds() {
         if (boundary.isRoot()) {
-            lastPeriodId += idCount;
+            lastPeriodId = horizon.getClock().computeRecoveryVersion(lastPeriodId);
         }
     }
 

@@ -18,6 +18,12 @@ public final class ShardClock {
     /** Longer than the life of a quote or a summary. */
     private static final int UNKNOWN_GAP_MILLIS = 2000;
 
+    /** Far above the rate of any counter. It is odd, because stamps keep only the low 32 bits of a version. */
+    private static final long VERSIONS_PER_MARKET_MILLI = 32_771;
+
+    /** Covers the lost versions if market time has not advanced since the previous recovery. */
+    private static final long MIN_SKIPPED_VERSIONS = 1000 * VERSIONS_PER_MARKET_MILLI;
+
     private long term = Long.MIN_VALUE;
     private long marketMillis;
     private long realMillis;
@@ -54,6 +60,16 @@ public final class ShardClock {
     /** Skips the quote versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
     public void skipQuoteVersions(long versionCount) {
         quoteVersion += versionCount;
+    }
+
+    /**
+     * Returns the value at which a counter that peers compare continues from {@code version} after a recovery. Its lower bound
+     * rises with market time, so it also exceeds the values after recoveries that were themselves lost.
+     */
+    public long computeRecoveryVersion(long version) {
+        // The remainder orders two recoveries at one market time, as under a stalled clock, by the age of their states.
+        long minVersion = marketMillis * VERSIONS_PER_MARKET_MILLI + version % VERSIONS_PER_MARKET_MILLI;
+        return Math.max(version + MIN_SKIPPED_VERSIONS, minVersion);
     }
 
     public void issueQuoteVersion() {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.Snapshots;
@@ -121,8 +120,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "Each recovery adds the market time to the link's version, so the second survivor's messages look stale")
     void marketTradesAlthoughTheFirstSurvivorWasRecoveredTwice() {
         assertSecondSurvivorTrades(2);
     }
