@@ -50,5 +50,16 @@ The original commands then ran once each on those five cores. The earlier runs h
 | 4 | Kills | 1.00, 1.66, 0.92 | 0.32, 0.98 |
 | 4 | Slow writes | 2.10, 0.95, 1.18 | **2.19**, 1.29 |
 
-Seed 1 passed. Seed 4 **still fails** at its sixth fault, and was stopped after about 56. There each write takes 125 ms, so the leader keeps storing and applying, and with
-eight entries in flight its lag grows slowly. It transferred after 1.8 s, and why it took that long was not traced. `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond` models such a lag, and is an expected failure.
+Seed 1 passed. Seed 4 still failed at its sixth fault, and was stopped after about 56. There each write takes 125 ms, so the leader keeps storing and applying, and with
+eight entries in flight its lag grows slowly. It transferred after 1.8 s.
+
+## Writes of 125 ms
+
+- **Cause:** a trace of the reports showed slow detections when the only executing follower was in its backoff, which doubles the lag rule's 400 ms. Eight entries in flight bound the lag to about 1 s,
+  and the follower's batches hide up to 250 ms of it, so that rule fired late.
+- **Fix:** the rule for slow entries counts from the follower's write, and ignores the backoff. It needs a saturated leader and a follower that is four times as fast, as the saturation rule does.
+- **Measured:** six faults with 125 ms writes on three nodes with `--standby` waited 1.17 to 1.79 s before, and 0.75 to 0.88 s after. In 16 other faults on three saturated cores, the new rule held once,
+  and there were three transfers against one before. Those are single runs.
+- **Test:** `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond`, whose four cases with a backoff fail without the fix. Its earlier model was replaced: it had an idle apply thread and no limit on
+  entries in flight, unlike the trace, and required a transfer at under 300 ms of lag. The detector still waits for 400 ms there.
+- **Open:** on saturated cores a failover can still take over 2 s.

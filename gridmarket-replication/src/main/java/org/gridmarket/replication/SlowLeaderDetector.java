@@ -14,6 +14,8 @@ import java.util.TreeMap;
  *   <li>Lag: the leader has not completed an entry that the follower had completed {@code maxLag} ago.
  *   <li>Blocked writes: the leader has neither stored nor applied an entry that the follower had stored {@code maxLag} ago, and
  *       the follower has applied at least as much. This does not wait for the follower's next batch of committed entries.
+ *   <li>Slow entries: a saturated leader has not applied an entry that the follower had stored {@code maxLag} ago, and the follower
+ *       has passed it in a fraction of the time. Its lag can stay below the first rule's, because few entries are in flight.
  *   <li>Saturation: the leader's apply thread is busy, and the follower keeps up in a fraction of that time. Such a leader
  *       need not lag, because it proposes only what it can apply, and its clients queue instead.
  *   <li>Slow machine: the leader keeps up, but a herd would saturate it, and for a long time the follower has been much faster.
@@ -25,6 +27,12 @@ final class SlowLeaderDetector {
 
     /** In units of {@code maxLag}. It exceeds the delay with which a healthy follower starts an expensive entry. */
     private static final int SATURATION_WINDOW = 3;
+
+    /** In units of {@code maxLag}. */
+    private static final double SLOW_ENTRIES_WINDOW = 1.5;
+
+    /** A single stalled entry is left to the lag rule. */
+    private static final int MIN_SLOW_ENTRY_COUNT = 2;
 
     /** A tenfold herd saturates such a leader. */
     private static final double MIN_LOAD = 0.1;
@@ -97,6 +105,9 @@ final class SlowLeaderDetector {
         // An older comparison would stretch a window over a pause or an earlier term.
         NavigableMap<Long, Comparison> comparisons =
                 history.tailMap(nowNanos - (SATURATION_WINDOW + 1) * BACKOFF_WINDOW_FACTOR * maxLagNanos, true);
+        if (areEntriesSlow(comparisons, leader, nowNanos)) {
+            return true;
+        }
         long windowNanos = isInBackoff ? BACKOFF_WINDOW_FACTOR * maxLagNanos : maxLagNanos;
         Map.Entry<Long, Comparison> lagStart = comparisons.floorEntry(nowNanos - windowNanos);
         if (lagStart == null) {
@@ -115,6 +126,27 @@ final class SlowLeaderDetector {
         return start != null
                 && isSaturated(start.getValue().leader(), end.getValue().leader(), end.getKey() - start.getKey())
                 && hasMuchShorterApplyTime(start.getValue(), end.getValue());
+    }
+
+    /** A backoff does not lengthen this window, because the follower's apply time shows that it is fast again. */
+    private boolean areEntriesSlow(NavigableMap<Long, Comparison> comparisons, Progress leader, long nowNanos) {
+        if (comparisons.isEmpty()) {
+            return false;
+        }
+        long endNanos = comparisons.lastKey();
+        Map.Entry<Long, Comparison> startEntry =
+                comparisons.floorEntry(endNanos - (long) (SLOW_ENTRIES_WINDOW * maxLagNanos));
+        if (startEntry == null) {
+            return false;
+        }
+        Comparison start = startEntry.getValue();
+        Comparison end = comparisons.lastEntry().getValue();
+        Progress earlierFollower =
+                comparisons.floorEntry(nowNanos - maxLagNanos).getValue().follower();
+        return Math.min(earlierFollower.storedIndex(), end.follower().appliedIndex()) > leader.appliedIndex()
+                && end.leader().appliedIndex() - start.leader().appliedIndex() >= MIN_SLOW_ENTRY_COUNT
+                && isSaturated(start.leader(), end.leader(), endNanos - startEntry.getKey())
+                && hasMuchShorterApplyTime(start, end);
     }
 
     private boolean isMachineSlow(NavigableMap<Long, Comparison> comparisons) {

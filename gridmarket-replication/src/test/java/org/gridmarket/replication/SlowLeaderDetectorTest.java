@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each replica is a function from virtual time, in milliseconds, to its progress. */
@@ -41,11 +41,40 @@ class SlowLeaderDetectorTest {
     }
 
     /** The transfer and the clients' reconnection need the other second of a failover. */
-    @Test
-    @ExpectedFailure("the lag rule needs 400 ms of lag, which a leader with slow writes reaches only gradually")
-    void detectsSlowlyGrowingLagWithinASecond() {
-        assertThat(findDetectionMillis(millis -> createProgress(millis / 28, 0), HEALTHY_FOLLOWER, false))
+    @ParameterizedTest
+    @CsvSource({"70, false", "70, true", "100, false", "100, true", "125, false", "125, true", "250, true"})
+    void detectsSlowlyGrowingLagWithinASecond(long entryMillis, boolean isInBackoff) {
+        assertThat(findDetectionMillis(
+                        createSlowLeader(entryMillis), createFollowerOfSlowLeader(entryMillis, 10), isInBackoff))
                 .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    }
+
+    @Test
+    void ignoresBusyLeaderWhoseFollowerIsSlightlyFaster() {
+        assertThat(findDetectionMillis(createSlowLeader(70), createFollowerOfSlowLeader(70, 35), true))
+                .isEmpty();
+        assertThat(findDetectionMillis(createSlowLeader(100), createFollowerOfSlowLeader(100, 30), true))
+                .isEmpty();
+    }
+
+    /** Stores its entries at once, and takes {@code entryMillis} to apply each. */
+    private static LongFunction<Progress> createSlowLeader(long entryMillis) {
+        return millis -> new Progress(
+                countProposals(millis, entryMillis), millis / entryMillis, TimeUnit.MILLISECONDS.toNanos(millis), 0);
+    }
+
+    /** Learns of a commit 100 ms late, and applies entries four times a second. */
+    private static LongFunction<Progress> createFollowerOfSlowLeader(long leaderEntryMillis, long entryMillis) {
+        return millis -> {
+            long appliedIndex = countProposals(Math.max(0, millis - millis % 250 - 100), leaderEntryMillis);
+            long applyNanos = TimeUnit.MILLISECONDS.toNanos(appliedIndex * entryMillis);
+            return new Progress(countProposals(millis, leaderEntryMillis), appliedIndex, applyNanos, 0);
+        };
+    }
+
+    /** A shard's leader proposes an entry every 20 ms while fewer than eight are unapplied. */
+    private static long countProposals(long millis, long entryMillis) {
+        return Math.min(millis / 20, millis / entryMillis + 8);
     }
 
     @Test
