@@ -14,5 +14,5 @@
 - **Cause:** the first fix left the recovered cell alone, because a node cannot tell which of its members is the survivor.
 - **Fix:** the removed node retires in favour of its successor, is no spare meanwhile, and is removed with its last replica. That is safe even if it is
   the survivor: a group below three members now also grows while one of them retires.
-- **Tests:** `LostCellTest.recoveryThatMissedARemovalInItsOwnCellRepeatsThatRemoval`, which failed without the fix, and `ReplacementTest`. No test has a retiring survivor.
+- **Tests:** `LostCellTest.recoveryThatMissedARemovalInItsOwnCellRepeatsThatRemoval`, which failed without the fix, and `ReplacementTest`. No test has a retiring survivor, and [that case fails](bug-replaced-survivor.md) if its three successors return.
 - **Limit:** the same as above. A drain without a removal is not repeated.

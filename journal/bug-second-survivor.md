@@ -10,3 +10,4 @@
 - **Limit:** the two replicas share nothing but time. If the second host's clock is behind by more than the time between the commands, the first recovery wins.
   Two commands in the same 10 s interval still get the same epoch. `RejoinTest.laterRecoveryWinsAlthoughItsClockIsBehind` is an expected failure.
   The command cannot do better from its own disk, which is the same whether or not the other recovery took place.
+  Nor can the replicas when they meet. Let A trade and die before B is recovered, or B before A, with the same clock readings: all disks are equal in both histories, and the right winner differs.

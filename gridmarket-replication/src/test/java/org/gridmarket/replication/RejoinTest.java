@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.storage.RecoveryPermit;
@@ -193,6 +194,29 @@ class RejoinTest extends ClusterFixture {
         assertThat(quarantine).exists();
         cluster.changeMembers("a", "b", "c");
         cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "the members probe only each other, so each request of the survivor restarts them with their old logs")
+    void membersYieldToASurvivorThatTheyHadReplaced() throws IOException {
+        startMembers();
+        cluster.stopNodes("c");
+        cluster.startNodes("d");
+        cluster.changeMembers("a", "b", "d");
+        cluster.assertNoValueLost("a", "b", "d");
+        cluster.stopNodes("a", "b", "d");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        cluster.startNodes("c");
+        cluster.commitValues(1);
+
+        cluster.startNodes("a", "b", "d");
+
+        assertThat(Conditions.pollCondition(
+                        Duration.ofSeconds(10),
+                        () -> TestCluster.isSuccessful(
+                                cluster.getNode("c").log().changeMembers(Set.of("a", "b", "c")))))
+                .isTrue();
     }
 
     @Test

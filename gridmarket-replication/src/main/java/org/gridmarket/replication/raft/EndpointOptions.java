@@ -29,7 +29,9 @@ final class EndpointOptions extends NodeOptions {
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-        return endpoint.isOnlyOldMember() ? Integer.MAX_VALUE : ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
+        return endpoint.isOnlyOldMember()
+                ? Integer.MAX_VALUE
+                : ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
     }
 
     /** The library reads this whenever it decides whether to request or grant a pre-vote. */

@@ -324,7 +324,8 @@ public final class RaftEndpoint {
             throw new IOException("the replica is campaigning itself, and has the lower node id");
         }
         if (couldWin && logOrder > 0 && !listFollowerIds().contains(senderId)) {
-            // The library refuses a candidate that this log does not name yet, although it may be the only one that can win.
+            // The library refuses a candidate that this log does not name yet, although it may be the only one that can
+            // win.
             long term = getTerm();
             return RequestVoteResponse.newBuilder()
                     .setTerm(term)
