@@ -60,6 +60,7 @@ eight entries in flight its lag grows slowly. It transferred after 1.8 s.
 - **Fix:** the rule for slow entries counts from the follower's write, and ignores the backoff. It needs a saturated leader and a follower that is four times as fast, as the saturation rule does.
 - **Measured:** six faults with 125 ms writes on three nodes with `--standby` waited 1.17 to 1.79 s before, and 0.75 to 0.88 s after. In 16 other faults on three saturated cores, the new rule held once,
   and there were three transfers against one before. Those are single runs.
-- **Test:** `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond`, whose four cases with a backoff fail without the fix. Its earlier model was replaced: it had an idle apply thread and no limit on
-  entries in flight, unlike the trace, and required a transfer at under 300 ms of lag. The detector still waits for 400 ms there.
-- **Open:** on saturated cores a failover can still take over 2 s.
+- **Test:** `SlowLeaderDetectorTest.detectsSlowEntriesWithinASecond`, whose four cases with a backoff fail without the fix.
+- **Open:** the limit is still missed on busy cores. On four of them, `--nodes 3 --faults 10 --seed 4 --standby --retention-seconds 120 --kinds KILL_LEADER,SLOW_WRITES` waited 2.3 and 1.7 s for its first two faults with 125 ms writes,
+  and 4.5 s for 2 s writes, just after healthy entries had taken 0.9 and 1.3 s. In the 2.3 s case two shards were transferred within 0.7 s and the third after 2 s, which was not traced.
+  `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond` remains an expected failure.

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,9 +42,16 @@ class SlowLeaderDetectorTest {
     }
 
     /** The transfer and the clients' reconnection need the other second of a failover. */
+    @Test
+    @ExpectedFailure("the lag rule needs 400 ms of lag, which a leader with slow writes reaches only gradually")
+    void detectsSlowlyGrowingLagWithinASecond() {
+        assertThat(findDetectionMillis(millis -> createProgress(millis / 28, 0), HEALTHY_FOLLOWER, false))
+                .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    }
+
     @ParameterizedTest
     @CsvSource({"70, false", "70, true", "100, false", "100, true", "125, false", "125, true", "250, true"})
-    void detectsSlowlyGrowingLagWithinASecond(long entryMillis, boolean isInBackoff) {
+    void detectsSlowEntriesWithinASecond(long entryMillis, boolean isInBackoff) {
         assertThat(findDetectionMillis(
                         createSlowLeader(entryMillis), createFollowerOfSlowLeader(entryMillis, 10), isInBackoff))
                 .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
