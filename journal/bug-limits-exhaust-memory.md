@@ -13,7 +13,6 @@
   and ended limits are dropped as slots close. Both cases of `BookMemoryTest.estimateFallsWhenLimitsAreRemovedOrEnd` failed before.
   In a rerun with 160 MiB heaps, a node then stopped once limits were refused. Its log was not kept. The estimate of 340 bytes for a limit was too low, and is now 600.
 - **Not covered:** Limits that start at once are always admitted, and thousands of replacements among them can still split a schedule.
-  The tranche bound uses the heap and the market count of the root's leader, although another cell may be smaller.
 
 Each case ran once on three nodes, with three clusters on four cores. The nodes' logs were not kept.
 

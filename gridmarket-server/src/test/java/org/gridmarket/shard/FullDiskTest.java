@@ -199,6 +199,24 @@ class FullDiskTest {
     }
 
     @Test
+    void smallestHeapBoundsTheTranches(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            String leaderId = cluster.awaitLeaderId(TestGrid.ROOT_SHARD);
+            String followerId = leaderId.equals("a") ? "b" : "a";
+
+            cluster.getHost(followerId).setMemoryLimitBytes(400_000);
+            awaitCondition()
+                    .until(() -> ShardCluster.NODE_IDS.stream()
+                            .allMatch(nodeId -> cluster.getHost(nodeId).computeCurveBytesPerMarket() == 100_000));
+
+            assertThat(client.applyOperations(TestGrid.ROOT_SHARD, createSupply(256))
+                            .getError())
+                    .contains("no memory for more than 85 tranches in a slot");
+        }
+    }
+
+    @Test
     void expensiveRequestIsTruncatedSoonerOnALongerSchedule(@TempDir Path directory) throws IOException {
         try (ShardCluster cluster = new ShardCluster(directory)) {
             TestClient client = TestClient.loadGrid(cluster);

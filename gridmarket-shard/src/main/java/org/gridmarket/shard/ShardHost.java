@@ -39,6 +39,7 @@ public final class ShardHost implements AutoCloseable {
     private static final long CLOCK_POLL_MILLIS = 1000;
     private static final long UNCONFIRMED_CLOCK_POLL_MILLIS = 100;
     private static final long HASH_REPORT_MILLIS = 1000;
+    private static final long CURVE_MEMORY_REPORT_MILLIS = 1000;
     private static final long DISK_POLL_MILLIS = 500;
     private static final long COMPRESSION_POLL_MILLIS = 1000;
 
@@ -52,6 +53,7 @@ public final class ShardHost implements AutoCloseable {
     private final ReplicationHost replication;
     private final NodeContext node;
     private final DiskMonitor disks;
+    private final CurveMemoryExchange curveMemory;
     private final ScheduledExecutorService compressionScheduler = new ScheduledThreadPoolExecutor(
             1, new DefaultThreadFactory("history-compression", true, Thread.MIN_PRIORITY));
     private final double clockSpeed;
@@ -73,6 +75,7 @@ public final class ShardHost implements AutoCloseable {
         this.transport = transport;
         this.replication = replication;
         this.disks = new DiskMonitor(transport.getNodeId(), diskProbe);
+        this.curveMemory = new CurveMemoryExchange(routing, this::send, time);
         this.clockSpeed = clockDefinition.speed();
         MarketClock clock = MarketClock.create(clockDefinition, time);
         ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
@@ -106,6 +109,9 @@ public final class ShardHost implements AutoCloseable {
                 COMPRESSION_POLL_MILLIS,
                 () -> listReplicas().forEach(ShardReplica::compressHistory));
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
+        schedulePeriodically(
+                CURVE_MEMORY_REPORT_MILLIS,
+                () -> curveMemory.sendReports(replicasByShardId.keySet(), computeOwnCurveBytesPerMarket()));
     }
 
     /** Starts this node's replica in the background, unless it runs. An empty directory recovers from the peers. */
@@ -206,12 +212,17 @@ public final class ShardHost implements AutoCloseable {
                 listReplicas().stream().mapToLong(ShardReplica::getMemoryBytes).sum(), memoryLimitBytes);
     }
 
-    /** Returns how many markets the routing table assigns to this node's shards. */
-    public int countMarkets() {
-        return listReplicas().stream()
+    /** Returns the memory that a market has for its supply curves, on the node with the least among those that hold this node's markets or their descendants. */
+    public long computeCurveBytesPerMarket() {
+        return curveMemory.getMinBytesPerMarket(computeOwnCurveBytesPerMarket());
+    }
+
+    private long computeOwnCurveBytesPerMarket() {
+        int marketCount = listReplicas().stream()
                 .mapToInt(replica ->
                         node.routing().listMarkets(replica.getShardId()).size())
                 .sum();
+        return getMarketMemory().getCurveLimitBytes() / Math.max(1, marketCount);
     }
 
     @VisibleForTesting
@@ -309,6 +320,10 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private void receive(String senderId, PeerMessage message) {
+        if (message.hasCurveBytesPerMarket()) {
+            curveMemory.recordReport(senderId, message.getCurveBytesPerMarket());
+            return;
+        }
         ShardReplica replica = findReplica(message.getShardId());
         if (replica == null) {
             return;

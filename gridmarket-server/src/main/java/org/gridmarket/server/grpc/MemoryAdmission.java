@@ -43,7 +43,7 @@ final class MemoryAdmission {
         memory = host.getMarketMemory();
         requiredBytes = memory.usedBytes();
         maxTrancheCount = operations.stream().anyMatch(OperationProto.Operation::hasPublishSupply)
-                ? computeMaxTrancheCount(host.countMarkets())
+                ? computeMaxTrancheCount(host.computeCurveBytesPerMarket())
                 : Limits.MAX_TRANCHES_PER_SLOT;
         growthsByIndex = needsState(operations)
                 ? leader.getState()
@@ -53,10 +53,9 @@ final class MemoryAdmission {
                 : Collections.nCopies(operations.size(), () -> Growth.NONE);
     }
 
-    private long computeMaxTrancheCount(int marketCount) {
-        long trancheBytes = Math.max(1, marketCount)
-                * MemoryModel.estimateTrancheBytes(leader.getState().getParameters());
-        return Math.max(UNCONDITIONAL_TRANCHE_COUNT, memory.getCurveLimitBytes() / trancheBytes);
+    private long computeMaxTrancheCount(long bytesPerMarket) {
+        long trancheBytes = MemoryModel.estimateTrancheBytes(leader.getState().getParameters());
+        return Math.max(UNCONDITIONAL_TRANCHE_COUNT, bytesPerMarket / trancheBytes);
     }
 
     /** Returns whether the constructor blocks on the shard's state. */
