@@ -22,7 +22,10 @@
   While memory is full, an order now books ahead only the fills that it has reserved, and any further slot at its gate, so no headroom perishes.
   A larger reservation would refuse ordinary orders sooner, and would still miss a filled order that is curtailed and fills again.
   `BookMemoryTest.lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull` has the former expected failure's workload and bound, with memory full. It failed
-  without the matcher's part of the fix.
+  without the matcher's part of the fix. Such orders can still fill the memory, so `estimateIncludesTheLowPowerFillsOfQueuedOrders` stays an expected failure.
+  By arithmetic, whole windows of 36 hours would reserve 1.46 GB for a million queued orders, nearly all of a 4 GiB node's limit of 1,536 MiB.
+- **After an upgrade.** A cluster whose markets exceed the limit starts with memory full, like any other. Older data does not inflate the estimate: 39,960 devices
+  with orders counted 22.4 MiB after an upgrade from either earlier release, and 22.5 MiB after a restart of this one, in one run each.
 - **Supply and limits.** A root's stored tranches and each market's scheduled limits count, and supply beyond the next week is refused at 80%.
   `admissionCountsSupplyBeyondTheHorizon` was an expected failure.
 - **Not covered.** The entries in flight can pass the limit. A token with very many devices can still reach the full limit with four orders each.

@@ -41,7 +41,22 @@ That fix is partial, and only the last of those runs met the latency limit. The 
 The load generator had one core in these runs and filled it, so some of the delay may be its own.
 
 In all three, the herd that finds the capacity left 516 to 652 MiB after a young collection. That figure includes promoted garbage: a node held 181 MB of live objects
-15 s after a smaller herd. Only the scenario shows it.
+15 s after a smaller herd. The serial collector frees none of it until the old generation's 1.5 GiB are full.
+
+Two more herds of 320,000 commands/s showed what it is. A full collection in one took a node from 411 to 241 MiB. In the other, a node was dumped at about 340 MiB, and
+reached 616 MiB later. The dump's old generation held:
+
+| Objects | MiB |
+|---|---|
+| Live, including 13 MiB of log entries | 146 |
+| Dead log entries. The Raft library keeps a lagging follower's until they are applied | 64 |
+| Two dead buffers of the snapshot encoder | 53 |
+| Dead `int` arrays of 4 to 128 KiB, probably outgrown tables | 23 |
+| Other dead objects | 27 |
+
+One attempt made the library drop a follower's committed entries once they were on disk, which needs reflection and a false applied index. The three nodes reached 324, 339 and 472 MiB
+in its one run, but still promoted about 8 MiB in each collection, with pauses of up to 115 ms. That did not justify a risk to replication, so it was not kept.
+`FollowerMemoryTest` is an expected failure for those entries. Only the scenario shows the rest.
 
 With three nodes on one core, the scenario still fails. Ticks and three JVMs' compilers saturate that core with no command at all, and p99 is over 100 ms before the herd.
 `SequencerTest` has an expected failure for each of two causes:
