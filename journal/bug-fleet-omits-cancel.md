@@ -6,3 +6,6 @@
 - **Fix:** a cancel that was decided more than 1 s of real time before its row does not count. Nor does any cancel of an order that this run places,
   which an independent test of the fix found.
 - **Test:** `FleetRerunTest.cancelOfAReusedOrderIdIsSentOnce`, which failed without the fix.
+- **Placements and amendments** had the same fault, which an independent check of clients' records found: an amendment from 40 to 10 kWh was never sent.
+  Both rules now apply to every action. `FleetRerunTest.placementAndAmendmentThatEqualThoseOfAnEarlierFileAreSentOnce` failed without that.
+- **Cost:** a rerun keeps a time for each earlier command. A file whose times were moved past their decisions is sent again.

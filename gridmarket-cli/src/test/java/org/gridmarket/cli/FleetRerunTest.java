@@ -145,6 +145,40 @@ class FleetRerunTest {
     }
 
     @Test
+    void placementAndAmendmentThatEqualThoseOfAnEarlierFileAreSentOnce() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            String time = "";
+            for (int fileNumber = 1; fileNumber <= 3; fileNumber++) {
+                // The second file differs from the first only in its times, and the third from the second in its
+                // placement.
+                if (fileNumber < 3) {
+                    time = Instant.ofEpochMilli(
+                                    client.getQueries().getClock().join().readingMillis())
+                            .plusSeconds(2)
+                            .toString();
+                }
+                Files.writeString(
+                        directory.resolve("scenario/orders.csv"),
+                        ORDERS_HEADER + """
+                        %1$s,place,ev,night,buy,%2$d,%3$s,%4$s,7,gold,
+                        %1$s,amend,ev,night,buy,1,%3$s,%4$s,7,gold,
+                        %1$s,cancel,ev,night,,,,,,,
+                        """.formatted(time, fileNumber < 3 ? 2 : 3, START, END));
+
+                runFleet(clusterOption, "first-" + fileNumber, time);
+                runFleet(clusterOption, "second-" + fileNumber, time);
+
+                assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                        .isEqualTo(3L * fileNumber + 1);
+            }
+        }
+    }
+
+    @Test
     void endedSlotIsFinalWhenTheFleetEnds() throws Exception {
         Scenario scenario = writeScenario();
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 900);

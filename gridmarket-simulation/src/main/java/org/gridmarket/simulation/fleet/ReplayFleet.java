@@ -2,6 +2,7 @@ package org.gridmarket.simulation.fleet;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -37,8 +38,11 @@ public final class ReplayFleet extends Fleet {
     /** Counts the commands decided before this run, by {@link #computeKey}. */
     private final Long2IntOpenHashMap earlierCommandCounts = new Long2IntOpenHashMap();
 
-    /** The market time of the last such decision, for cancels only. */
-    private final Long2LongOpenHashMap lastCancelMillisByKey = new Long2LongOpenHashMap();
+    /** The market time of the last such decision. */
+    private final Long2LongOpenHashMap lastDecisionMillisByKey = new Long2LongOpenHashMap();
+
+    /** The orders whose latest placement this run has sent, by {@link #computeOrderKey}. */
+    private final LongOpenHashSet placedOrderKeys = new LongOpenHashSet();
 
     private boolean hasReadHistory;
     private volatile long startMillis;
@@ -107,9 +111,7 @@ public final class ReplayFleet extends Fleet {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
         } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
             if (row.action() == Action.PLACE && !earlierCommandCounts.isEmpty()) {
-                // No earlier cancel was that of an order which is placed only now.
-                earlierCommandCounts.remove(computeKey(
-                        new Command(row.deviceId(), 1, Action.CANCEL, row.orderId(), null, Command.NO_QUOTE)));
+                placedOrderKeys.add(computeOrderKey(row));
             }
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
@@ -130,22 +132,28 @@ public final class ReplayFleet extends Fleet {
         Command command = event.getCommand();
         if (!hasReadHistory && command != null) {
             earlierCommandCounts.addTo(computeKey(command), 1);
-            if (command.terms() == null) {
-                lastCancelMillisByKey.put(computeKey(command), event.getTimeMillis());
-            }
+            lastDecisionMillisByKey.put(computeKey(command), event.getTimeMillis());
         }
     }
 
-    /** Matches by content, not by sequence, because another client may have used the device's sequences too. */
+    /**
+     * Matches by content, not by sequence, because another client may have used the device's sequences too. An equal command
+     * belongs to an earlier order with the same id if it precedes the row's time, or the order's placement in this run.
+     */
     private boolean matchEarlierCommand(OrderRow row) {
-        long key = computeKey(row.toCommand(1));
-        // A cancel has no terms, so only its time distinguishes it from that of an earlier order with the same id.
-        if (row.terms() == null
-                && connection.toRealMillis(row.timeMillis() - lastCancelMillisByKey.get(key))
-                        > MAX_CLOCK_ERROR_MILLIS) {
-            return false;
+        if (row.action() == Action.PLACE) {
+            placedOrderKeys.remove(computeOrderKey(row));
         }
-        return earlierCommandCounts.containsKey(key) && earlierCommandCounts.addTo(key, -1) > 0;
+        long key = computeKey(row.toCommand(1));
+        return earlierCommandCounts.containsKey(key)
+                && !placedOrderKeys.contains(computeOrderKey(row))
+                && connection.toRealMillis(row.timeMillis() - lastDecisionMillisByKey.get(key))
+                        <= MAX_CLOCK_ERROR_MILLIS
+                && earlierCommandCounts.addTo(key, -1) > 0;
+    }
+
+    private static long computeOrderKey(OrderRow row) {
+        return Hashing.combine(Hashing.hashText(row.deviceId()), Hashing.hashText(row.orderId()));
     }
 
     private static long computeKey(Command command) {
