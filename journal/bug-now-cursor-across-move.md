@@ -7,7 +7,11 @@
   again until it has passed them. A Java subscription delivers events before every shard has a position and cannot take them back, so it fails with `EXPIRED`.
 - **Tests:** `MoveDuringStartTest` and `MoveDriverTest.theDestinationKeepsTheSourcePositionOfAMove`. The tester's script now gets event 3 alone, and its control
   events 1 to 3. The Java subscription was not tried on a real cluster.
-- **Cost:** that failure also happens if the moved market is not selected.
+- **Unrelated moves** caused that failure too. A shard now keeps the source positions for each market, and reports only those of the selected feeders.
+  `MoveInterferenceTest.openingSubscriptionExpiresOnlyAtAMoveOfItsOwnFeeder` failed without that. A snapshot grows by one position for each moved market and source.
 - **Regression:** a second tester moved a feeder between two forced recoveries of different nodes. The stored position had the abandoned epoch's random shift, the
   source never passed it, and every stream from `now` got 503. A position now counts only if it is at most 64 GiB ahead, which another epoch's is about once in 4,000 such cases.
-  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the tester's script now gets 200. By reading, a subscription that meets such an arrival can still wait for its source without end.
+  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the tester's script now gets 200.
+- **A subscription that read such an arrival** waited for its source without end. If the source position is in another epoch than the subscription, the client now
+  asks for the source's present end. If that is far behind too, it waits only for that end, or until the source reaches a later arrival. Two tests of
+  `AbandonedEpochTest` failed without that. The search needs an answer from every shard.

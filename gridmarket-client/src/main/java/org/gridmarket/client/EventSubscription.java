@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.access.DeviceScope;
@@ -37,6 +38,7 @@ public final class EventSubscription extends Subscription {
     private final @Nullable EventListener listener;
     private final EventBatchListener batchListener;
     private final @Nullable DeviceScope scope;
+    private final Supplier<CompletableFuture<EventSelection>> presentPositionsFinder;
     private final Map<Integer, Long> positionsByShardId;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final Set<Integer> knownShardIds = ConcurrentHashMap.newKeySet();
@@ -46,6 +48,9 @@ public final class EventSubscription extends Subscription {
 
     /** The last move that each shard has reached as a destination. The shard pauses until the source has caught up. */
     private final Map<Integer, MarketMove> arrivalsByShardId = new ConcurrentHashMap<>();
+
+    /** For each arrival whose source position lies in an abandoned epoch, by move id, a later end of the source's history. */
+    private final Map<Long, Long> sourceEndsByMoveId = new ConcurrentHashMap<>();
 
     /** The offset at which the subscription began on each shard. */
     private final Map<Integer, Long> startOffsetsByShardId = new ConcurrentHashMap<>();
@@ -61,12 +66,14 @@ public final class EventSubscription extends Subscription {
             EventSelection selection,
             @Nullable EventListener listener,
             EventBatchListener batchListener,
-            @Nullable DeviceScope scope) {
+            @Nullable DeviceScope scope,
+            Supplier<CompletableFuture<EventSelection>> presentPositionsFinder) {
         super(selection.feederIds());
         this.fromStart = selection.fromStart();
         this.wholeShards = selection.wholeShards();
         this.listener = listener;
         this.scope = scope;
+        this.presentPositionsFinder = presentPositionsFinder;
         this.batchListener = batchListener;
         this.positionsByShardId = new ConcurrentHashMap<>(selection.positionsByShardId());
         if (fromStart) {
@@ -158,9 +165,43 @@ public final class EventSubscription extends Subscription {
 
     private boolean isPaused(int shardId) {
         MarketMove arrival = arrivalsByShardId.get(shardId);
-        return arrival != null
-                && HistoryEpochs.toOffset(positionsByShardId.getOrDefault(arrival.getSourceShardId(), 0L))
-                        < arrival.getSourcePosition();
+        if (arrival == null) {
+            return false;
+        }
+        long position = getSourcePosition(arrival);
+        Long endPosition = sourceEndsByMoveId.get(arrival.getId());
+        if (endPosition == null) {
+            return HistoryEpochs.toOffset(position) < arrival.getSourcePosition();
+        }
+        // The source may itself pause before that end, at a later move from this shard.
+        return position < endPosition
+                && arrivalsByShardId
+                                .getOrDefault(arrival.getSourceShardId(), arrival)
+                                .getId()
+                        <= arrival.getId();
+    }
+
+    private long getSourcePosition(MarketMove arrival) {
+        return positionsByShardId.getOrDefault(arrival.getSourceShardId(), 0L);
+    }
+
+    /** A source position in another epoch is never reached if a second forced recovery has abandoned that epoch. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The search fails only for a cause that also ends the subscription.
+    private void checkSourceEpoch(MarketMove arrival) {
+        long offset = arrival.getSourcePosition();
+        if (HistoryEpochs.precedesInEpoch(getSourcePosition(arrival), offset)) {
+            return;
+        }
+        CompletableFuture<EventSelection> search = presentPositionsFinder.get();
+        getCompletion().whenComplete((done, failure) -> search.cancel(false));
+        search.thenAccept(present -> {
+            Long endPosition = present.positionsByShardId().get(arrival.getSourceShardId());
+            if (endPosition != null
+                    && HistoryEpochs.toOffset(endPosition) < offset
+                    && !HistoryEpochs.precedesInEpoch(endPosition, offset)) {
+                sourceEndsByMoveId.putIfAbsent(arrival.getId(), endPosition);
+            }
+        });
     }
 
     @Override
@@ -214,6 +255,7 @@ public final class EventSubscription extends Subscription {
                 arrivalsByShardId.put(shardId, move);
             }
             if (isPaused(shardId)) {
+                checkSourceEpoch(move);
                 return false;
             }
             deliver(shardId, List.of(), batch.getWatermark());

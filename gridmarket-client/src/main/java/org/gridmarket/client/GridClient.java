@@ -116,15 +116,25 @@ public final class GridClient implements AutoCloseable {
     }
 
     public EventSubscription subscribeEvents(EventSelection selection, EventListener listener) {
-        EventSubscription subscription =
-                new EventSubscription(selection, listener, (shardId, events, watermark) -> {}, null);
-        sessions.subscribe(token, subscription);
-        return subscription;
+        return openSubscription(selection, listener, (shardId, events, watermark) -> {}, null);
     }
 
     /** As {@link #subscribeEvents}, with whole batches. {@code listener} must not throw. */
     public EventSubscription subscribeEventBatches(EventSelection selection, EventBatchListener listener) {
-        EventSubscription subscription = new EventSubscription(selection, null, listener, feedScope);
+        return openSubscription(selection, null, listener, feedScope);
+    }
+
+    private EventSubscription openSubscription(
+            EventSelection selection,
+            @Nullable EventListener listener,
+            EventBatchListener batchListener,
+            @Nullable DeviceScope scope) {
+        EventSubscription subscription = new EventSubscription(
+                selection,
+                listener,
+                batchListener,
+                scope,
+                () -> findPresentPositions().getSelection());
         sessions.subscribe(token, subscription);
         return subscription;
     }

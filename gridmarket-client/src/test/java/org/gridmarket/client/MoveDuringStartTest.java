@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,8 @@ class MoveDuringStartTest {
             .putArrivalSourcePositions(1, 20)
             .build();
 
-    private final EventSubscription events =
-            new EventSubscription(EventSelection.FROM_NOW, null, (shardId, batch, watermark) -> {}, null);
+    private final EventSubscription events = new EventSubscription(
+            EventSelection.FROM_NOW, null, (shardId, batch, watermark) -> {}, null, CompletableFuture::new);
 
     @Test
     void searchAsksTheSourceAgain() throws IOException, InterruptedException {

@@ -28,7 +28,7 @@ final class RecoveryCommands {
     static final class Pause extends MaintenanceAction {
         @Override
         String runMaintenance(ClusterMaintenance maintenance) throws InterruptedException {
-            maintenance.pauseCluster();
+            maintenance.pauseBetweenMoves();
             return "Every replica has a final snapshot. Stop all nodes and upgrade them, or run 'cluster resume'.";
         }
     }

@@ -18,7 +18,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.client.ShardState;
 import org.gridmarket.control.ControlCache;
-import org.gridmarket.control.ControlProposer;
+import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.access.Caller;
@@ -47,15 +47,17 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     private static final long NOT_PLANNED = -1;
 
     private final ControlCache cache;
+    private final ControlPlane control;
     private final ChangeBatcher starts;
     private final ShardHost shards;
     private final GridClient client;
     private final ExecutorService executor = CallExecutors.createExecutor("rebalancing-call", 2);
 
-    public RebalancingService(ControlCache cache, ControlProposer proposer, ShardHost shards, GridClient client) {
+    public RebalancingService(ControlCache cache, ControlPlane control, ShardHost shards, GridClient client) {
         this.client = client;
         this.cache = cache;
-        starts = new ChangeBatcher(proposer::updateStateWithoutPropagationWait);
+        this.control = control;
+        starts = new ChangeBatcher(control.createProposer()::updateStateWithoutPropagationWait);
         this.shards = shards;
     }
 
@@ -67,7 +69,13 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
             return listCreatedMarketIds(request)
                     .thenCompose(createdIds -> starts.submitChange(view -> {
                         MoveChanges.checkMarketsExist(view, request, createdIds);
-                        return planner.apply(view);
+                        ControlChange change = planner.apply(view);
+                        if (change.getMarketsCount() > 0 && control.isPaused()) {
+                            throw Status.UNAVAILABLE
+                                    .withDescription("no move starts while the cluster is paused")
+                                    .asRuntimeException();
+                        }
+                        return change;
                     }))
                     .thenApply(view -> findLatestMove(view, request));
         });

@@ -52,8 +52,7 @@ final class EventSubscription {
         this.feederIds = Set.copyOf(request.getFeederIdsList());
         this.position =
                 request.hasFromPosition() ? state.getEpochs().toHistoryOffset(request.getFromPosition()) : endPosition;
-        this.unsentSourcePositions =
-                request.hasFromPosition() ? Map.of() : state.getArrivals().getSourcePositions();
+        this.unsentSourcePositions = request.hasFromPosition() ? Map.of() : findSourcePositions();
         this.positionVerified = position == endPosition;
         Limits.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
         if (state.getEpochs().isLost(request.getFromPosition(), endPosition)) {
@@ -77,6 +76,12 @@ final class EventSubscription {
                             + endPosition)
                     .asRuntimeException();
         }
+    }
+
+    private Map<Integer, Long> findSourcePositions() {
+        return feederIds.isEmpty()
+                ? state.getArrivals().getSourcePositions()
+                : state.getArrivals().getSourcePositions(feederIds);
     }
 
     long getPosition() {

@@ -50,6 +50,8 @@ public final class ClusterMaintenance {
     /** How long a node may take to confirm a pause, and how long it may then be unreachable. */
     private static final long PAUSE_TIMEOUT_SECONDS = 5;
 
+    private static final int MAX_PAUSE_ATTEMPTS = 5;
+
     private final GridClient client;
     private final ClusterMonitor monitor;
     private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
@@ -155,8 +157,27 @@ public final class ClusterMaintenance {
                 .getResultsList();
     }
 
-    /** Stops trading, and waits until every replica's snapshot covers its shard's whole log. After a failure, trading resumes. */
-    public void pauseCluster() throws InterruptedException {
+    /** As {@link #pauseCluster}, but while no move runs. A paused cluster cannot end a move, and a backup waits for that. */
+    public void pauseBetweenMoves() throws InterruptedException {
+        for (int attempt = 1; attempt <= MAX_PAUSE_ATTEMPTS; attempt++) {
+            if (awaitPausableStatus().getNodesList().stream().noneMatch(NodeStatus::getPaused)) {
+                monitor.awaitStatus(ClusterMaintenance::listRunningMoves);
+            }
+            if (pauseCluster().getRunningMovesCount() == 0) {
+                return;
+            }
+            resumeCluster();
+        }
+        throw new ClusterException("the cluster cannot pause while markets move continually, as in a rebalance");
+    }
+
+    private static List<String> listRunningMoves(ClusterStatus status) {
+        return status.getRunningMovesList().stream()
+                .map(move -> "move " + move.getId() + " is running")
+                .toList();
+    }
+
+    private ClusterStatus awaitPausableStatus() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SETTLE_TIMEOUT_SECONDS);
         ClusterStatus status = readStatus();
         while (!listPauseProblems(status).isEmpty()
@@ -169,9 +190,18 @@ public final class ClusterMaintenance {
         if (!problems.isEmpty()) {
             throw new ClusterException("the cluster cannot pause while " + problems.get(0));
         }
+        return status;
+    }
+
+    /**
+     * Stops trading, and returns the status once every replica's snapshot covers its shard's whole log. After a failure, trading
+     * resumes.
+     */
+    public ClusterStatus pauseCluster() throws InterruptedException {
+        ClusterStatus status = awaitPausableStatus();
         PauseReference pause = readPauseReference();
         try {
-            pauseNodes(status, pause);
+            return pauseNodes(status, pause);
         } catch (InterruptedException | RuntimeException failure) {
             try {
                 resumeNodes(status, pause);
@@ -185,10 +215,10 @@ public final class ClusterMaintenance {
         }
     }
 
-    private void pauseNodes(ClusterStatus initialStatus, PauseReference pause) throws InterruptedException {
+    private ClusterStatus pauseNodes(ClusterStatus initialStatus, PauseReference pause) throws InterruptedException {
         setPaused(initialStatus, pause, true, PAUSE_TIMEOUT_SECONDS);
         AtomicLong lastPausedNanos = new AtomicLong(System.nanoTime());
-        monitor.awaitStatus(status -> {
+        return monitor.awaitStatus(status -> {
             List<String> unpausedIds = status.getNodesList().stream()
                     .filter(node -> !node.getPaused()
                             && holdsReplica(status, node.getMember().getId()))

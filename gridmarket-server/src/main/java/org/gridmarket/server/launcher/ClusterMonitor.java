@@ -111,8 +111,8 @@ public final class ClusterMonitor {
     }
 
     /** Waits until {@code check} lists no problem. */
-    void awaitStatus(Function<ClusterStatus, List<String>> check) throws InterruptedException {
-        pollUntilNoProblems(() -> requestStatus(client), check);
+    ClusterStatus awaitStatus(Function<ClusterStatus, List<String>> check) throws InterruptedException {
+        return pollUntilNoProblems(() -> requestStatus(client), check);
     }
 
     /**

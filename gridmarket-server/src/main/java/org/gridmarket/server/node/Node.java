@@ -184,7 +184,7 @@ public final class Node {
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());
-        services.add(addComponent(new RebalancingService(cache, control.createProposer(), shards, client))
+        services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
         EventLoop gatewayLoop = eventLoops.next();
         GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);

@@ -1,6 +1,8 @@
 package org.gridmarket.shard.handoff;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.gridmarket.core.order.DeviceEvent;
@@ -56,6 +58,20 @@ public final class Arrivals {
         return Map.copyOf(sourcePositionsByShardId);
     }
 
+    /** As {@link #getSourcePositions()}, for the moves of {@code marketIds} alone. */
+    public Map<Integer, Long> getSourcePositions(Set<String> marketIds) {
+        Map<Integer, Long> positions = new HashMap<>();
+        for (String marketId : marketIds) {
+            getArrival(marketId)
+                    .getSourcePositionsMap()
+                    .forEach((shardId, position) -> positions.merge(shardId, position, Math::max));
+        }
+        // A position of an abandoned epoch can exceed that of the last move.
+        positions.replaceAll(
+                (shardId, position) -> Math.min(position, sourcePositionsByShardId.getOrDefault(shardId, position)));
+        return positions;
+    }
+
     void startTransfer(long historyPosition) {
         pendingStartPosition = historyPosition;
         pendingPositionsByFeederId.clear();
@@ -77,7 +93,8 @@ public final class Arrivals {
         for (String marketId : move.getMarketIdsList()) {
             arrivalsByMarketId.put(
                     marketId,
-                    Arrival.newBuilder()
+                    getArrival(marketId).toBuilder()
+                            .putSourcePositions(move.getSourceShardId(), move.getSourcePosition())
                             .setStartPosition(pendingStartPosition)
                             .setLastBlockPosition(
                                     pendingPositionsByFeederId.getOrDefault(marketId, DeviceEvent.NO_POSITION))
