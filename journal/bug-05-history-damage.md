@@ -7,3 +7,16 @@
 - **Test:** `ShardRecoveryTest.recoversFromItsPeersInsteadOfSavingADamagedHistoryRecord`, which failed without the fix. It damages only a raw segment.
 - **Cost:** a snapshot reads its new history once more. That was not timed. No format changes.
 - **Not covered:** damage that an earlier release has already put in a snapshot, and damage to a state or log archive file between its write and its checksum.
+
+## The script that first showed it
+
+`history_damage_spreads.py` requires each restarted peer to copy a snapshot at its first restart. With the fix it exits with 2 (precondition missed): the follower
+finds the flipped bit while it writes that snapshot, offers none, and recovers from its peers.
+
+A copy repeats the load and the two restarts until both peers have copied a snapshot, and doubles the load in each round. It keeps the original checks, and also
+fails if a node other than the follower reports damage to its own files. Each result is one run.
+
+| Release | Event readable | Shard decides | Nodes with damage | Exit code |
+|---|---|---|---|---|
+| `55f484b` | No, 503 | No | The follower and the leader | 1 |
+| `96609177` | Yes | Yes | The follower | 0 |

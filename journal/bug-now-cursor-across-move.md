@@ -14,4 +14,4 @@
   `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the tester's script now gets 200.
 - **A subscription that read such an arrival** waited for its source without end. If the source position is in another epoch than the subscription, the client now
   asks for the source's present end. If that is far behind too, it waits only for that end, or until the source reaches a later arrival. Two tests of
-  `AbandonedEpochTest` failed without that. The search needs an answer from every shard.
+  `AbandonedEpochTest` failed without that. On six nodes, the wait occurred in 2 of 2 runs whose second shift was the smaller, and in 0 of 3 with the fix. The search needs an answer from every shard.

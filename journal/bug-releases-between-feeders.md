@@ -31,7 +31,7 @@ Placement splits a substation that exceeds a shard's share of the load, which is
   `DeadlockMover` of that parent's leader starts an ordinary move of one of them. Each move joins a child to its parent, so the moves end.
 - **Tests.** `DeadlockMoverTest` runs a cluster, and fails without the mover. `cancelledFillsOnTwoShardsAreReleasedBelowANarrowLimit` and
   `OpposingLimitsTest.deratingTakesEffectBetweenTheOppositeLimitsOfTwoAncestors` were expected failures, and now make the listed moves on virtual time.
-  `DeadlockMovePlannerTest` covers the bounds.
+  `DeadlockMovePlannerTest` covers the bounds. `DeadlockMoverTest.deratingOfAFillThatIsOffsetOnAnotherShardTakesEffect` was added later, and passed at once.
 - **Evidence.** On three nodes, the script that showed the bug now leaves every device 0 kWh.
   Of 8,000 random small grids with narrow limits on three shards, 227 needed a move. None then kept an excess, and moving all markets
   to one shard released nothing more. The first version followed no waiting child below a local substation, and failed that check in 92.

@@ -9,7 +9,10 @@ Independent tests of the clients and the operator's tools tried these on develop
 | Confirmed, and now fixed | [The reads of two roles](bug-role-reads.md), [a half hour that is listed twice](bug-start-listed-twice.md), [a denied command that ended a subscription](bug-refused-cursor-fails-commands.md), [a removal that a recovery lost in its own cell](bug-lost-drain.md), [OpenADR limits after a trade](bug-openadr-gap-in-running-fill.md), [energy beyond a new limit price](bug-32-amended-limit-price.md), [a named quote's dear tranche](bug-named-quote-dear-tranche.md) |
 | Confirmed, and unchanged | `submitNext` and quote subscriptions wait out a client's partition from a leader: like queries, they are direct calls, and no promise routes those through other nodes |
 | Seen, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores and with nine on three. Headroom stayed idle beside a queue in 10 random states, most with a part-slot order |
-| From reading only | A subscription can wait without end at a move between two forced recoveries. An unrelated move can expire a Java subscription that is opening. `fleet` may not start once events have expired, and a partition that ends first omits a moved feeder's last fills. The bound on tranches uses only the heap of the root's leader |
+| Read first, then reproduced and fixed | [A subscription's wait at a move between two forced recoveries, and its expiry at an unrelated move](bug-now-cursor-across-move.md) |
+| Read first, then reproduced and open | [A partition that ends first omits a moved feeder's fills](bug-fleet-partition-after-move.md) |
+| Read first, then reproduced and intended | `fleet` exits with 1 once events have expired. Without them it could send a decided row again |
+| From reading only | The bound on tranches uses only the heap of the root's leader |
 | Not tried | `bench` seed 7312 at full size |
 
 An independent check of clients' records failed six times on commit `2570d65b`. Two cancelled fills were the [case](bug-releases-between-feeders.md)

@@ -17,8 +17,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
@@ -191,6 +194,42 @@ class FleetCommandTest {
             countCommandsAfterRun("2/2");
             assertThat(countCommandsAfterRun("1/1")).isEqualTo(rowCount);
         }
+    }
+
+    @Test
+    @ExpectedFailure("the partition that records a moved feeder's shard does not wait for the one that sends its rows")
+    void mergedPartitionsHaveTheFillsOfAMovedFeeder() throws Exception {
+        List<String> expectedFeederIds;
+        try (LocalCluster cluster = startCluster(1);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            moveAllMarkets(cluster.getClusterFilePath(), 2);
+            runFleet("part-2", "--until", CLOCK_START, "--partition", "2/2");
+            runFleet("part-1", "--until", CLOCK_START, "--partition", "1/2");
+            waitUntil(() -> !listTradedFeederIdsOfFirstPartition(client).isEmpty());
+            expectedFeederIds = listTradedFeederIdsOfFirstPartition(client);
+            runFleet("part-1", "--until", CLOCK_START, "--partition", "1/2");
+        }
+        runCommand(
+                "merge",
+                directory.resolve("part-1"),
+                directory.resolve("part-2"),
+                "--output-directory",
+                directory.resolve("merged"));
+
+        assertThat(readRows("merged/fills.csv").stream()
+                        .map(row -> row.split(",", -1)[4])
+                        .distinct())
+                .containsAll(expectedFeederIds);
+    }
+
+    private static List<String> listTradedFeederIdsOfFirstPartition(GridClient client) {
+        RoutingTable table = client.getQueries().getRoutingTable().join();
+        return client.getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS).join().rows().stream()
+                .map(row -> table.markets().get(row.nodeId()))
+                .filter(market -> market.kind() == NodeKind.FEEDER && market.initialShardId() % 2 == 1)
+                .map(RoutingTable.Market::id)
+                .distinct()
+                .toList();
     }
 
     @Test

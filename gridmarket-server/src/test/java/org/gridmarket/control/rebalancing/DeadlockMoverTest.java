@@ -43,24 +43,8 @@ class DeadlockMoverTest {
     void cancelledFillsThatOffsetEachOtherOnTwoShardsAreReleased(boolean pausesCluster) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
-            MarketMover mover = new MarketMover(client);
-            assertThat(mover.runMoves(
-                            mover.planMoves(List.of("gsp", "north", "south", "north-1"), false, 1), result -> {}))
-                    .isTrue();
-            assertThat(mover.runMoves(mover.planMoves(List.of("south-1"), false, 2), result -> {}))
-                    .isTrue();
-            placeFixedOrder(client, "battery-1", Side.SELL);
-            placeFixedOrder(client, "ev-2", Side.BUY);
-            waitUntil(() -> listImportWatts(client).equals(List.of((long) -POWER_WATTS, (long) POWER_WATTS)));
-            client.getOperations()
-                    .apply(new Operation.SetLimit("gsp", 0, Limits.MAX_TIME_MILLIS, 2000, 0))
-                    .join();
-            waitUntil(() -> !client.getQueries()
-                    .getMarket("gsp")
-                    .join()
-                    .overview()
-                    .changeStatus()
-                    .isPending());
+            tradeOnTwoShards(client);
+            derateMarket(client, "gsp", 2000, 0);
 
             for (String deviceId : List.of("battery-1", "ev-2")) {
                 TestClusters.assertDecided(client.submitNext(CommandRequest.cancel(deviceId, "order"))
@@ -71,6 +55,24 @@ class DeadlockMoverTest {
                 assertNoMoveStartsDuringAPause(new ClusterMaintenance(client));
             }
             waitUntil(() -> listImportWatts(client).equals(List.of(0L, 0L)));
+            assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    /** A supply point with limits of zero leaves no headroom to curtail either fill first. */
+    @ParameterizedTest
+    @ValueSource(strings = {"north-1", "south-1", "south"})
+    void deratingOfAFillThatIsOffsetOnAnotherShardTakesEffect(String marketId) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            tradeOnTwoShards(client);
+            derateMarket(client, "gsp", 0, 0);
+            assertThat(client.getQueries().getShard(2).join().marketIds()).contains("south-1");
+
+            derateMarket(client, marketId, 0, 0);
+
+            assertThat(listImportWatts(client)).containsExactly(0L, 0L);
             assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
@@ -95,6 +97,30 @@ class DeadlockMoverTest {
         }
         assertThat(Audit.checkCluster(backupDirectory).violations().listExamples())
                 .isEmpty();
+    }
+
+    private static void tradeOnTwoShards(GridClient client) throws InterruptedException {
+        MarketMover mover = new MarketMover(client);
+        assertThat(mover.runMoves(mover.planMoves(List.of("gsp", "north", "south", "north-1"), false, 1), result -> {}))
+                .isTrue();
+        assertThat(mover.runMoves(mover.planMoves(List.of("south-1"), false, 2), result -> {}))
+                .isTrue();
+        placeFixedOrder(client, "battery-1", Side.SELL);
+        placeFixedOrder(client, "ev-2", Side.BUY);
+        waitUntil(() -> listImportWatts(client).equals(List.of((long) -POWER_WATTS, (long) POWER_WATTS)));
+    }
+
+    /** Returns once the limits are in effect. */
+    private static void derateMarket(GridClient client, String marketId, long importWatts, long exportWatts) {
+        client.getOperations()
+                .apply(new Operation.SetLimit(marketId, 0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts))
+                .join();
+        waitUntil(() -> !client.getQueries()
+                .getMarket(marketId)
+                .join()
+                .overview()
+                .changeStatus()
+                .isPending());
     }
 
     private static void assertNoMoveStartsDuringAPause(ClusterMaintenance maintenance) throws Exception {
