@@ -15,3 +15,6 @@
 - **A subscription that read such an arrival** waited for its source without end. If the source position is in another epoch than the subscription, the client now
   asks for the source's present end. If that is far behind too, it waits only for that end, or until the source reaches a later arrival. Two tests of
   `AbandonedEpochTest` failed without that. On six nodes, the wait occurred in 2 of 2 runs whose second shift was the smaller, and in 0 of 3 with the fix. The search needs an answer from every shard.
+- **A change to a gateway** hid the gap, which an independent check of clients' records found: 5 of 10 clients lost events without an error. The gateway continued from
+  a position after the departure, and took that for the start. A subscription now fails with `EXPIRED` at a selected departure whose destination has no position.
+  `MoveDuringStartTest.subscriptionDoesNotPassADepartureToAShardWithoutAPosition` failed without that.

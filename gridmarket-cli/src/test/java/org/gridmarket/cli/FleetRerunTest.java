@@ -203,6 +203,31 @@ class FleetRerunTest {
     }
 
     @Test
+    void replayThatEndsInsideASlotWaitsUntilThatSlotIsFinal() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 360);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            long slotMillis = scenario.getParameters().getSlotMillis();
+            long startMillis = (client.getQueries().getClock().join().readingMillis() / slotMillis + 1) * slotMillis;
+            Files.writeString(
+                    directory.resolve("scenario/orders.csv"),
+                    ORDERS_HEADER + Instant.ofEpochMilli(startMillis + 1000) + ",cancel,ev,night,,,,,,,\n");
+
+            runCommand(
+                    0,
+                    "fleet",
+                    directory.resolve("scenario"),
+                    "--cluster=" + cluster.getClusterFilePath(),
+                    "--output-directory",
+                    directory.resolve("output"));
+
+            assertThat(client.getQueries().getMarket("g").join().finalBeforeMillis())
+                    .isGreaterThan(startMillis);
+        }
+    }
+
+    @Test
     void partitionEndsWhileTheShardOfAnotherPartitionsRootIsDown() throws Exception {
         Scenario scenario = writeScenario();
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);

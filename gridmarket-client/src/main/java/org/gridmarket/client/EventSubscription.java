@@ -248,7 +248,10 @@ public final class EventSubscription extends Subscription {
                 shardId,
                 DecodedEvent.decodeBatch(batch),
                 isSelectedMove ? batch.getMovePosition() : batch.getWatermark());
-        if (isSelectedMove) {
+        if (isSelectedMove && lacksStartPosition(move.getDestinationShardId())) {
+            // A gateway that continues from a later position could not detect the skipped arrival.
+            failForSkippedArrival(move.getSourceShardId());
+        } else if (isSelectedMove) {
             selectedShardIds.add(move.getSourceShardId());
             selectedShardIds.add(move.getDestinationShardId());
             if (shardId == move.getDestinationShardId()) {
@@ -263,18 +266,28 @@ public final class EventSubscription extends Subscription {
         return true;
     }
 
+    private boolean lacksStartPosition(int shardId) {
+        boolean isReadFromStart =
+                initialShardIds.isDone() && !initialShardIds.join().contains(shardId);
+        return !isReadFromStart && !positionsByShardId.containsKey(shardId);
+    }
+
     /** A subscription that began before a departure and after its arrival would omit the events in between. */
     private void failIfArrivalWasSkipped(int sourceShardId) {
         Long startOffset = startOffsetsByShardId.get(sourceShardId);
         if (startOffset != null
                 && HistoryEpochs.precedesInEpoch(
                         startOffset, minStartOffsetsByShardId.getOrDefault(sourceShardId, 0L))) {
-            fail(new ClientException(
-                    ClientException.Kind.EXPIRED,
-                    "markets left shard " + sourceShardId
-                            + " before their destination had a position;"
-                            + " read the devices' schedules again, and subscribe from the present"));
+            failForSkippedArrival(sourceShardId);
         }
+    }
+
+    private void failForSkippedArrival(int sourceShardId) {
+        fail(new ClientException(
+                ClientException.Kind.EXPIRED,
+                "markets left shard " + sourceShardId
+                        + " before their destination had a position;"
+                        + " read the devices' schedules again, and subscribe from the present"));
     }
 
     void deliver(int shardId, List<DecodedEvent> events, long watermark) {

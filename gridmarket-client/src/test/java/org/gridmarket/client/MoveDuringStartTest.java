@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -18,6 +19,15 @@ class MoveDuringStartTest {
     private static final EventBatch DESTINATION_BATCH = EventBatch.newBuilder()
             .setWatermark(50)
             .putArrivalSourcePositions(1, 20)
+            .build();
+
+    private static final EventBatch DEPARTURE_BATCH = EventBatch.newBuilder()
+            .setMove(MarketMove.newBuilder()
+                    .setSourceShardId(1)
+                    .setDestinationShardId(2)
+                    .setSourcePosition(20))
+            .setMovePosition(20)
+            .setWatermark(30)
             .build();
 
     private final EventSubscription events = new EventSubscription(
@@ -54,6 +64,28 @@ class MoveDuringStartTest {
                 .isInstanceOfSatisfying(
                         ClientException.class,
                         exception -> assertThat(exception.getKind()).isEqualTo(ClientException.Kind.EXPIRED));
+    }
+
+    /** A gateway that continued from a later position could not tell that the subscription began before the departure. */
+    @Test
+    void subscriptionDoesNotPassADepartureToAShardWithoutAPosition() {
+        events.deliver(1, List.of(), 10);
+
+        events.deliverBatch(1, DEPARTURE_BATCH);
+
+        assertThat(events.getPositions()).isEqualTo(Map.of(1, 20L));
+        assertThatThrownBy(() -> events.getCompletion().getNow(null)).hasMessageContaining("markets left shard 1");
+    }
+
+    @Test
+    void subscriptionPassesADepartureToAShardWithAPosition() {
+        events.deliver(1, List.of(), 10);
+        events.deliver(2, List.of(), 40);
+
+        events.deliverBatch(1, DEPARTURE_BATCH);
+
+        assertThat(events.getPositions()).isEqualTo(Map.of(1, 30L, 2, 40L));
+        assertThat(events.getCompletion()).isNotDone();
     }
 
     @Test

@@ -73,6 +73,12 @@ public final class ReplayFleet extends Fleet {
                     || connection.computeRealMillisUntil(lastOrderMillis) <= MAX_FINAL_WAIT_MILLIS) {
                 waitUntil(lastOrderMillis);
             }
+            // A supply point corrects the settlement of a slot only after its end.
+            long slotEndMillis = lastOrderMillis
+                    + Math.floorMod(-lastOrderMillis, scenario.getParameters().getSlotMillis());
+            if (connection.computeRealMillisUntil(slotEndMillis) <= MAX_FINAL_WAIT_MILLIS) {
+                waitUntil(slotEndMillis);
+            }
             operations.awaitCommits();
         }
     }
