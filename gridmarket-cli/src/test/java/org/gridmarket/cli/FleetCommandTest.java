@@ -60,6 +60,15 @@ class FleetCommandTest {
         return runCommand(Stream.concat(common, Arrays.stream(options)).toArray());
     }
 
+    private void mergePartitions() {
+        runCommand(
+                "merge",
+                directory.resolve("part-1"),
+                directory.resolve("part-2"),
+                "--output-directory",
+                directory.resolve("merged"));
+    }
+
     private LocalCluster startCluster(double clockSpeed) throws Exception {
         ClockDefinition clock =
                 new ClockDefinition(true, Instant.parse(CLOCK_START).toEpochMilli(), clockSpeed);
@@ -157,12 +166,7 @@ class FleetCommandTest {
             assertThat(runFleet("whole", "--until", until.toString()).lines())
                     .anyMatch(line -> line.startsWith(rowCount + " commands decided"));
         }
-        runCommand(
-                "merge",
-                directory.resolve("part-1"),
-                directory.resolve("part-2"),
-                "--output-directory",
-                directory.resolve("merged"));
+        mergePartitions();
         runCommand(
                 "replay",
                 "--data-directory",
@@ -209,12 +213,7 @@ class FleetCommandTest {
             expectedFeederIds = listTradedFeederIdsOfFirstPartition(client);
             runFleet("part-1", "--until", CLOCK_START, "--partition", "1/2");
         }
-        runCommand(
-                "merge",
-                directory.resolve("part-1"),
-                directory.resolve("part-2"),
-                "--output-directory",
-                directory.resolve("merged"));
+        mergePartitions();
 
         assertThat(readRows("merged/fills.csv").stream()
                         .map(row -> row.split(",", -1)[4])

@@ -114,47 +114,31 @@ class FleetRerunTest {
 
     @Test
     void cancelOfAReusedOrderIdIsSentOnce() throws Exception {
-        Scenario scenario = writeScenario();
-        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
-        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
-                GridClient client = GridClient.create(cluster.getClusterFile())) {
-            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
-            String time = "";
-            for (int energyKwh : List.of(1, 2, 3)) {
-                // The third file keeps the times of the second.
-                if (energyKwh < 3) {
-                    time = Instant.ofEpochMilli(
-                                    client.getQueries().getClock().join().readingMillis())
-                            .plusSeconds(2)
-                            .toString();
-                }
-                Files.writeString(
-                        directory.resolve("scenario/orders.csv"),
-                        ORDERS_HEADER + """
-                        %s,place,ev,night,buy,%d,%s,%s,7,gold,
-                        %s,cancel,ev,night,,,,,,,
-                        """.formatted(time, energyKwh, START, END, time));
-
-                runFleet(clusterOption, "first-" + energyKwh, time);
-                runFleet(clusterOption, "second-" + energyKwh, time);
-
-                assertThat(client.getQueries().getDevice("ev").join().nextSequence())
-                        .isEqualTo(2L * energyKwh + 1);
-            }
-        }
+        assertEachFileIsSentOnce(List.of(1, 2, 3), """
+                %1$s,place,ev,night,buy,%2$d,%3$s,%4$s,7,gold,
+                %1$s,cancel,ev,night,,,,,,,
+                """);
     }
 
     @Test
     void placementAndAmendmentThatEqualThoseOfAnEarlierFileAreSentOnce() throws Exception {
+        assertEachFileIsSentOnce(List.of(2, 2, 3), """
+                %1$s,place,ev,night,buy,%2$d,%3$s,%4$s,7,gold,
+                %1$s,amend,ev,night,buy,1,%3$s,%4$s,7,gold,
+                %1$s,cancel,ev,night,,,,,,,
+                """);
+    }
+
+    /** Runs one file for each of {@code energiesKwh} twice. {@code rowsFormat} takes the time, the energy, the start and the deadline. */
+    private void assertEachFileIsSentOnce(List<Integer> energiesKwh, String rowsFormat) throws Exception {
         Scenario scenario = writeScenario();
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
         try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             String clusterOption = "--cluster=" + cluster.getClusterFilePath();
             String time = "";
-            for (int fileNumber = 1; fileNumber <= 3; fileNumber++) {
-                // The second file differs from the first only in its times, and the third from the second in its
-                // placement.
+            for (int fileNumber = 1; fileNumber <= energiesKwh.size(); fileNumber++) {
+                // The third file keeps the times of the second.
                 if (fileNumber < 3) {
                     time = Instant.ofEpochMilli(
                                     client.getQueries().getClock().join().readingMillis())
@@ -163,17 +147,13 @@ class FleetRerunTest {
                 }
                 Files.writeString(
                         directory.resolve("scenario/orders.csv"),
-                        ORDERS_HEADER + """
-                        %1$s,place,ev,night,buy,%2$d,%3$s,%4$s,7,gold,
-                        %1$s,amend,ev,night,buy,1,%3$s,%4$s,7,gold,
-                        %1$s,cancel,ev,night,,,,,,,
-                        """.formatted(time, fileNumber < 3 ? 2 : 3, START, END));
+                        ORDERS_HEADER + rowsFormat.formatted(time, energiesKwh.get(fileNumber - 1), START, END));
 
                 runFleet(clusterOption, "first-" + fileNumber, time);
                 runFleet(clusterOption, "second-" + fileNumber, time);
 
                 assertThat(client.getQueries().getDevice("ev").join().nextSequence())
-                        .isEqualTo(3L * fileNumber + 1);
+                        .isEqualTo(rowsFormat.lines().count() * fileNumber + 1);
             }
         }
     }
