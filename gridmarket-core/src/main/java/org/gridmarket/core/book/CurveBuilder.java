@@ -275,15 +275,15 @@ final class CurveBuilder {
             deviceRequests.loadOrder(book, order);
         }
         for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
-            long watts = deviceRequests.addRequest(
-                    book, order, slot, Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot)));
+            long usableWatts = Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot));
+            long watts = deviceRequests.addRequest(book, order, slot, usableWatts);
             int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
-            if (watts < stepWatts && matcher.computeRequestedWatts(order, slot) == 0) {
+            if (usableWatts == 0 || (watts < stepWatts && matcher.computeRequestedWatts(order, slot) == 0)) {
                 continue;
             }
             if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
                 addRequest(ranker, order, slot, watts, stepWatts);
-            } else if (watts > 0) {
+            } else {
                 demand.addStep(slot, stepWatts);
                 demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
                 countOversized(order, slot, watts);
@@ -311,7 +311,12 @@ final class CurveBuilder {
         }
     }
 
-    /** Adds a request in a slot that is ranked, or in which the order does not accept every rent. */
+    /**
+     * Adds a request in a slot that is ranked, or in which the order does not accept every rent.
+     *
+     * @param stepWatts 0 if the order can use no power. It counts even if {@code watts} is 0, because the order can use the share that
+     *     its siblings have requested
+     */
     private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts, int stepWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
@@ -321,10 +326,13 @@ final class CurveBuilder {
                     - orders.getDirection(order).getSign() * book.slices.getCrossingPrice(slot);
             rentLevel = Math.max(0, book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order) + sliceSpread));
         }
-        if (watts == 0 || rentLevel < 0) {
+        if (stepWatts == 0 || rentLevel < 0) {
             return;
         }
         demand.addStep(slot, stepWatts);
+        if (watts == 0) {
+            return;
+        }
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else if (!horizon.isRanked(slot)) {

@@ -15,6 +15,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,26 @@ class IdleHeadroomTest {
         grid.runPriceRounds();
 
         assertThat(grid.getFlowWatts("left", 0)).isEqualTo(7000);
+    }
+
+    /** The gold order requests the device's whole rating, which exceeds its feeder's limit. Slot 0 is ranked, and slot 6 is not. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 0", "BUY, 6", "SELL, 0", "SELL, 6"})
+    void orderStartsOnTheShareThatItsOversizedSiblingRequests(Side side, int slot) {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 5000).build();
+        enrolFixedPowerDevice(grid);
+        grid.enrolDevice(new Device("other", "other-home", "right", DeviceKind.BATTERY, 7000, 7000, 7000));
+        TestOrder order = TestOrder.of(side, 3500).withSlots(slot, slot).withLevel(ServiceLevel.GOLD);
+        grid.place("other", order);
+        grid.submit("fixed", Action.PLACE, "oversized", order, Command.NO_QUOTE);
+        grid.place("fixed", order.withPower(4000).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 6000, 6000);
+        grid.runTicks(60);
+
+        assertThat(Math.abs(grid.getFlowWatts("left", slot))).isEqualTo(4000);
+        grid.finishAudit();
     }
 
     /** Below the substation, "left" needs 7 kW to start, and the 1 W of "right" gives no whole Wh. */

@@ -37,7 +37,6 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a part-slot sell waits beside 10,268 W of idle headroom")
     void partSlotSellUsesHeadroom() {
         new FaultSimulation(3823, Profile.OVERLOAD).runSteps();
     }
