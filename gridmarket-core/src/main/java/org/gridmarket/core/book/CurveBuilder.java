@@ -424,6 +424,10 @@ final class CurveBuilder {
             // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
             book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
         }
+        if (book.offers.isReserved(row)) {
+            // The order that has reserved the row may have left the queue.
+            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
+        }
         curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
         maxFlows.set(row, 0, book.boundary.getMaxFlow(row));

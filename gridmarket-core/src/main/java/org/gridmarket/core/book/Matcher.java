@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.Explanation;
@@ -57,6 +59,9 @@ final class Matcher {
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
+
+    /** The open slots in which {@link #collectSlots} has found less headroom than the order's minimum power. */
+    private final IntArrayList slotsBelowMinimum = new IntArrayList(0);
 
     Matcher(Book book, Trader trader) {
         this.book = book;
@@ -177,6 +182,29 @@ final class Matcher {
             book.markWindowImproved(order, ScanPriority.ROUTINE);
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
+        if (!slotsBelowMinimum.isEmpty() && needsMore(order) && outranksLowerLevels(orders.getLevel(order))) {
+            reserveSlotsBelowMinimum(order);
+        }
+    }
+
+    private boolean outranksLowerLevels(int level) {
+        return level < ServiceLevel.BRONZE.ordinal()
+                && book.policy.getLevelRank(level) > book.policy.getLevelRank(level + 1);
+    }
+
+    /** Keeps lower levels from the headroom that a grant or the end of the holdback can raise to the order's minimum power. */
+    private void reserveSlotsBelowMinimum(int order) {
+        for (int index = 0; index < slotsBelowMinimum.size(); index++) {
+            int slot = slotsBelowMinimum.getInt(index);
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            // From the gate on, idle headroom would soon be lost.
+            if (!horizon.hasReachedGate(slot)
+                    && book.offers.getReachableWatts(row) >= orders.getMinWatts(order)
+                    && evaluator.evaluateWithHeadroom(slot, orders.isDeferred(order)) == Explanation.Constraint.NONE
+                    && computeRequestedWatts(order, slot) > 0) {
+                book.offers.reserveRow(row, orders.getLevel(order));
+            }
+        }
     }
 
     /** Returns the energy that is filled, waiting or reserved. An order that names a quote reserves only in its plan. */
@@ -510,6 +538,7 @@ final class Matcher {
 
     private void collectSlots(int order, long quoteVersion, boolean deferred, boolean othersWait) {
         slots.clear();
+        slotsBelowMinimum.clear();
         int endSlot = book.getEndSlot(order);
         Offers offers = book.offers;
         Direction direction = orders.getDirection(order);
@@ -525,6 +554,7 @@ final class Matcher {
                 slots.add(slot, evaluator.getCost());
             } else if (evaluator.cannotReachMinimum(slot, Horizon.toRow(slot, direction))) {
                 offers.awaitMinimum(Horizon.toRow(slot, direction), level, orders.getMinWatts(order));
+                slotsBelowMinimum.add(slot);
             }
         }
     }

@@ -32,6 +32,7 @@ final class Offers {
     private static final int SMALL_HEADROOM = 8;
     private static final int MINIMUM_AWAITED = 16;
     private static final int RELEASE_AT_MINIMUM = 32;
+    private static final int RESERVED = 64;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -110,6 +111,21 @@ final class Offers {
         int watts = IntegerMath.saturate(getFreeWatts(row) + minWatts - getHeadroom(row, level));
         awaitedWatts[row] = (states[row] & MINIMUM_AWAITED) == 0 ? watts : Math.min(watts, awaitedWatts[row]);
         setState(row, MINIMUM_AWAITED, MINIMUM_AWAITED);
+    }
+
+    /** Closes {@code row} to the levels below {@code level}, until the next pass over the queue that considers it. */
+    void reserveRow(int row, int level) {
+        setState(row, OPEN_LEVEL_COUNT, Math.min(states[row] & OPEN_LEVEL_COUNT, level + 1));
+        setState(row, RESERVED, RESERVED);
+    }
+
+    boolean isReserved(int row) {
+        return (states[row] & RESERVED) != 0;
+    }
+
+    /** Returns the most headroom that {@code row} can get without relief, once the holdback has ended. */
+    long getReachableWatts(int row) {
+        return boundary.canReachRoot() ? boundary.getMaxFlow(row) - positions.getFloor(row) : getFreeWatts(row);
     }
 
     /** Notes whether the headroom of {@code row} has stopped a release at its order's minimum power. */
@@ -295,7 +311,7 @@ final class Offers {
     int[] reopenImprovedRows() {
         IntArrayList openRows = new IntArrayList();
         for (int row = improvedRows.nextSetBit(0); row >= 0; row = improvedRows.nextSetBit(row + 1)) {
-            setState(row, OPEN_LEVEL_COUNT, countOpenLevels(row));
+            setState(row, OPEN_LEVEL_COUNT | RESERVED, countOpenLevels(row));
             if (isOpenTo(row, 0) && orders.getQueuedCount(Horizon.toDirection(row)) > 0) {
                 openRows.add(row);
             }

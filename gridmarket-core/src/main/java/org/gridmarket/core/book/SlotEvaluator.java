@@ -59,6 +59,12 @@ final class SlotEvaluator {
         if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
         }
+        return evaluateWithHeadroom(slot, deferred);
+    }
+
+    /** Returns what would keep the order from booking {@code slot} if the row had enough headroom. */
+    Constraint evaluateWithHeadroom(int slot, boolean deferred) {
+        int row = Horizon.toRow(slot, direction);
         if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRecentRemainder(slot)) {
             return Constraint.NO_HEADROOM;
         }

@@ -146,7 +146,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("holdback leaves gold less than its minimum power, and a feeder reserves nothing for it")
     void holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze() {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 8000)
                 .set(Parameter.HOLDBACK_PERMILLE, 150)
@@ -157,6 +156,55 @@ class MinimumPowerAllowanceTest {
         grid.advanceThroughGates(12);
 
         assertThat(grid.sumEnergyWh("gold")).isEqualTo(7000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, SILVER, BRONZE, 1", "SELL, GOLD, SILVER, 4", "SELL, SILVER, BRONZE, 4"})
+    void lowerLevelGetsWhatTheMinimumOfAHigherOneLeaves(
+            Side side, ServiceLevel level, ServiceLevel lowerLevel, int shardCount) {
+        TestGrid grid = createTreeWithHoldback(shardCount);
+        queueFixedOrder(grid, "fixed", 7000, TestOrder.of(side, 14_000).withLevel(level));
+        grid.place("a", TestOrder.of(side, 3000).withSlots(8, 11).withLevel(lowerLevel));
+
+        grid.advanceThroughGates(12);
+
+        assertThat(Math.abs(grid.sumEnergyWh("fixed"))).isEqualTo(14_000);
+        assertThat(Math.abs(grid.sumEnergyWh("a"))).isEqualTo(2000);
+        grid.finishAudit();
+    }
+
+    @Test
+    void cancelOfGoldEndsItsReservation() {
+        TestGrid grid = createTreeWithHoldback(1);
+        queueFixedOrder(grid, "gold", 7000, buy(7000).withLevel(ServiceLevel.GOLD));
+        grid.place("a", buy(2000).withSlots(9, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        grid.cancel("gold");
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    /** The first order's minimum power exceeds the feeder's limit, and the second refuses the energy price. */
+    @ParameterizedTest
+    @CsvSource({"11000, 20000", "7000, 5000"})
+    void goldThatCannotFillReservesNothing(int minWatts, int limitPrice) {
+        TestGrid grid = createTreeWithHoldback(1);
+        queueFixedOrder(
+                grid, "gold", minWatts, buy(7000).withLevel(ServiceLevel.GOLD).withLimitPrice(limitPrice));
+
+        assertThat(grid.place("a", buy(2000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE))
+                        .filledWh())
+                .isEqualTo(2000);
+    }
+
+    private static TestGrid createTreeWithHoldback(int shardCount) {
+        return GridBuilder.describeTree(100_000, 100_000, 8000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .assignShards(shardCount)
+                .build();
     }
 
     private static void queueFixedOrder(TestGrid grid, String deviceId, int watts, TestOrder order) {
