@@ -485,7 +485,9 @@ public final class FeederSlices {
         LongSupplier freeWh = () -> listener.computeFreeWh(Horizon.toRow(slot, direction));
         long waitingWh = waitingFills.sumDemandsWh(epochSlot, direction, freeWh)
                 + waitingReleases.sumDemandsWh(epochSlot, direction, freeWh);
-        return waitingWh > 0 ? IntegerMath.saturate(waitingWh) : getSlice(slot).computeMinDemandWh(direction);
+        return waitingWh > 0
+                ? IntegerMath.saturate(waitingWh)
+                : getSlice(slot).computeMinDemandWh(getBalancedWh(slot), direction);
     }
 
     private void removeDemands(long epochSlot) {

@@ -92,13 +92,16 @@ record SupplySlice(SupplyCurves curves, long epochSlot, SliceSignal signal, long
                 > signal.round().roundingWh();
     }
 
-    /** Returns 1 if the feeder's share of the level's tranche is under one Wh, so that it needs more to quote that price. */
-    long computeMinDemandWh(Direction direction) {
-        return computeDepthWh(direction, signal.share()) == 0
-                        && computeDepthWh(direction, WHOLE_SHARE)
-                                > signal.round().roundingWh()
-                ? 1
-                : 0;
+    /**
+     * Returns 1 if a round without a demand may leave the feeder at {@code netWh} none of the level's tranche, so that it could not
+     * quote that price. One feeder can bear the rounding of all, but no such round takes its last Wh.
+     */
+    long computeMinDemandWh(long netWh, Direction direction) {
+        long roundingWh = signal.round().roundingWh();
+        long sharedDepthWh = computeDepthWh(direction, signal.share());
+        boolean mayGetNone =
+                sharedDepthWh == 0 || (sharedDepthWh <= roundingWh && computeOvershootWh(netWh, direction) >= 0);
+        return mayGetNone && computeDepthWh(direction, WHOLE_SHARE) > roundingWh ? 1 : 0;
     }
 
     /** Returns whether the load at {@code netWh} lies beyond the level's tranche by more than rounding explains. */

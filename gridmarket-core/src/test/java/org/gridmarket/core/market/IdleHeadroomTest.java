@@ -132,6 +132,29 @@ class IdleHeadroomTest {
         assertThat(grid.sumEnergyWh("e")).isEqualTo(4000);
     }
 
+    /** The first buy leaves 30 Wh of the cheap tranche. The share of "small" is 1 Wh, which is less than the four feeders' rounding. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void roundingDoesNotTakeTheLastDepthOfAFeeder(int shardCount) {
+        GridBuilder builder = new GridBuilder()
+                .addNode("gsp", null, 100_000)
+                .addNode("small", "gsp", 5000)
+                .addDevices("small", "a", "b");
+        List.of("first", "second", "third").forEach(id -> builder.addNode(id, "gsp", 50_000));
+        TestGrid grid = builder.assignShards(shardCount).build();
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 660), new Tranche(90_000, 400_000));
+        grid.runPriceRounds();
+        grid.place("a", buy(300));
+        grid.runTicks(60);
+
+        grid.place("b", buy(10).withLimitPrice(2000));
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(10);
+        grid.finishAudit();
+    }
+
     /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -25,13 +25,11 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
     void headroomIsUsedWithTightLimits() {
         new FaultSimulation(36_082, Profile.TIGHT).runSteps();
     }
 
     @Test
-    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
     void headroomIsUsedBesideAnOverload() {
         new FaultSimulation(43_719, Profile.OVERLOAD).runSteps();
     }
@@ -42,7 +40,7 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a sell with a limit price waits beside 7,271 W of idle headroom in the running slot")
+    @ExpectedFailure("a sell's limit price keeps its turns with a buy at about 100 W, and they outlast the timeout")
     void sellUsesHeadroomInTheRunningSlot() {
         new FaultSimulation(21_902, Profile.TIGHT).runSteps();
     }
