@@ -93,7 +93,8 @@ public final class Curve {
             return true;
         }
         if (boundary.isAncestorBinding(row)
-                && boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])) {
+                && (boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])
+                        || boundary.isWorthReporting(row, Summary.GOLD_STEP, columns[Summary.GOLD_STEP]))) {
             return true;
         }
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {

@@ -51,8 +51,11 @@ public final class Summary {
     /** The least allowance above the floor that the queue can use, or 0. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
 
+    /** Ahead of the ranked slots, the least allowance above the floor on which a gold order requests to start, or 0. */
+    public static final int GOLD_STEP = MIN_STEP + 1;
+
     /** The part of {@link #BAND_POINTS} whose minimum powers exceed the unsold headroom, so that only relief can fill it. */
-    public static final int OVERSIZED = MIN_STEP + 1;
+    public static final int OVERSIZED = GOLD_STEP + 1;
 
     /** The part of {@link #BAND_POINTS} whose orders hold less than their minimum powers. It includes {@link #OVERSIZED}. */
     public static final int UNSTARTED = OVERSIZED + 1;

@@ -122,6 +122,13 @@ final class CurveBuilder {
                 slots.set(Horizon.toSlot(row));
             }
         }
+        // A gold order that can no longer start in one slot requests its step in a later one.
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            if (book.boundary.getLink().getOutgoing(Horizon.toRow(slot, direction), Summary.GOLD_STEP) > 1) {
+                slots.set(slot, horizon.getSlotCount());
+                break;
+            }
+        }
         // An order that fills in another slot leaves this queue without changing this row.
         for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
@@ -237,6 +244,11 @@ final class CurveBuilder {
         }
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
+        if (orders.getMinWatts(order) > 1
+                && orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
+                && matcher.outranksLowerLevels(order)) {
+            addGoldSteps(order);
+        }
         int maxCost = orders.getMaxCost(order);
         if (orders.hasSiblings(order)
                 || orders.getFilledWh(order) > 0
@@ -255,9 +267,41 @@ final class CurveBuilder {
         addUnfilledOrder(order, firstSlot, endSlot, watts);
     }
 
+    /**
+     * Requests the order's minimum power in the first slots in which it can start, until those complete it. In further slots, the lower
+     * levels of this feeder would get that power at the rank of gold.
+     */
+    private void addGoldSteps(int order) {
+        deviceRequests.loadOrder(book, order);
+        book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
+        int minWatts = orders.getMinWatts(order);
+        long unfilledWh = orders.getUnfilledWh(order);
+        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order) && unfilledWh > 0; slot++) {
+            if (canStartAtAnyRent(order, slot)) {
+                unfilledWh -= Units.computeEnergyWh(
+                        minWatts,
+                        horizon.getEndSecond(slot)
+                                - Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond()));
+                if (!horizon.isRanked(slot)) {
+                    demand.addGoldStep(slot, minWatts);
+                }
+            }
+        }
+    }
+
+    private boolean canStartAtAnyRent(int order, int slot) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        return reliefQuoter.getUnsoldWatts(row) >= orders.getMinWatts(order)
+                && book.coversRestOfSlot(order, slot)
+                && !(orders.isDeferred(order) && book.offers.isLimitedByAdvanceShare(row))
+                && book.maker.computeCostAtLevel(row, RentCurve.TOP_LEVEL) <= orders.getMaxCost(order)
+                && matcher.computeMinIncreaseWatts(order, slot) == orders.getMinWatts(order)
+                && matcher.computeRequestedWatts(order, slot) > 0;
+    }
+
     /** Adds the requests of an order without fills, in unranked slots in which it accepts every rent. */
     private void addUnfilledOrder(int order, int firstSlot, int endSlot, long watts) {
-        demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
+        demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts, orders.getMinWatts(order));
         if (orders.getMinWatts(order) > 1) {
             demand.addUnstarted(firstSlot, endSlot, watts);
         }
@@ -285,7 +329,7 @@ final class CurveBuilder {
                 addRequest(ranker, order, slot, watts, stepWatts);
             } else {
                 demand.addStep(slot, stepWatts);
-                demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+                demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts, stepWatts);
                 countOversized(order, slot, watts);
             }
         }
@@ -336,7 +380,7 @@ final class CurveBuilder {
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else if (!horizon.isRanked(slot)) {
-            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts, stepWatts);
             countOversized(order, slot, watts);
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
@@ -394,6 +438,7 @@ final class CurveBuilder {
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
         curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
+        curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
@@ -410,7 +455,9 @@ final class CurveBuilder {
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             // The lowest point sets no rent, so it can cover a minimum power above the mean powers.
-            long startingWatts = rentLevel == 0 && !horizon.isRanked(slot) ? demand.getMinStepWatts(slot) : 0;
+            long startingWatts = rentLevel == 0 && !horizon.isRanked(slot)
+                    ? Math.max(demand.getMinStepWatts(slot), demand.getGoldStepWatts(slot))
+                    : 0;
             curve.add(
                     Summary.RENT_POINTS + rentLevel,
                     computeRentPoint(slot, rentLevel, Math.max(queuedWatts, startingWatts)));

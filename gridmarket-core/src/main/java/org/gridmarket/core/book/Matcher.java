@@ -182,12 +182,14 @@ final class Matcher {
             book.markWindowImproved(order, ScanPriority.ROUTINE);
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
-        if (!slotsBelowMinimum.isEmpty() && needsMore(order) && outranksLowerLevels(orders.getLevel(order))) {
+        if (!slotsBelowMinimum.isEmpty() && needsMore(order) && outranksLowerLevels(order)) {
             reserveSlotsBelowMinimum(order);
         }
     }
 
-    private boolean outranksLowerLevels(int level) {
+    /** Returns whether the policy ranks the order's level above the next. A first-come policy does not. */
+    boolean outranksLowerLevels(int order) {
+        int level = orders.getLevel(order);
         return level < ServiceLevel.BRONZE.ordinal()
                 && book.policy.getLevelRank(level) > book.policy.getLevelRank(level + 1);
     }

@@ -2,8 +2,10 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.time.Horizon;
 
@@ -26,6 +28,12 @@ final class QueuedDemand {
     /** By slot, the least power on which a request can start, or 0. */
     private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
+    /** By slot, the {@link Summary#GOLD_STEP}. */
+    private final int[] goldStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+
+    /** The unranked slots in which a gold request can use any power. */
+    private final BitSet flexibleGoldSlots = new BitSet();
+
     /** A sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
     private final int[][] rangeStepWatts = new int[floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
 
@@ -43,6 +51,8 @@ final class QueuedDemand {
         Arrays.fill(oversizedWatts, 0, slotCount, 0);
         Arrays.fill(unstartedWatts, 0, slotCount, 0);
         Arrays.fill(minStepWatts, 0, slotCount, 0);
+        Arrays.fill(goldStepWatts, 0, slotCount, 0);
+        flexibleGoldSlots.clear();
         rankedRequests.clear();
     }
 
@@ -50,9 +60,12 @@ final class QueuedDemand {
         priceLimitedWatts[rentLevel][slot] += watts;
     }
 
-    void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
+    void addAtLevel(int firstSlot, int endSlot, int level, long watts, int stepWatts) {
         levelWatts[level][firstSlot] += watts;
         levelWatts[level][endSlot] -= watts;
+        if (level == ServiceLevel.GOLD.ordinal() && stepWatts <= 1 && watts > 0) {
+            flexibleGoldSlots.set(firstSlot, endSlot);
+        }
     }
 
     /** Turns the changes into totals. Call it once, after the last addition. */
@@ -131,6 +144,14 @@ final class QueuedDemand {
 
     int getMinStepWatts(int slot) {
         return minStepWatts[slot];
+    }
+
+    void addGoldStep(int slot, int watts) {
+        mergeStep(goldStepWatts, slot, watts);
+    }
+
+    int getGoldStepWatts(int slot) {
+        return flexibleGoldSlots.get(slot) ? 1 : goldStepWatts[slot];
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {

@@ -101,13 +101,15 @@ final class Child {
 
     /** Returns whether the target is below the demand at the highest rent, or too low for the queue to start. */
     boolean hasUnmetDemand(int row) {
-        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row)) > getTarget(row);
+        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row, Summary.MIN_STEP))
+                        > getTarget(row)
+                || getStartingAllowance(row, Summary.GOLD_STEP) > getTarget(row);
     }
 
-    /** Returns the floor plus the {@link Summary#MIN_STEP}, or the floor if that may exceed the capacity, which is reported as at least 0. */
-    long getStartingAllowance(int row) {
+    /** Returns the floor plus the step in {@code stepColumn}, or the floor if that may exceed the capacity, which is reported as at least 0. */
+    long getStartingAllowance(int row, int stepColumn) {
         long floor = getSummary(row, Summary.FLOOR);
-        long watts = floor + getSummary(row, Summary.MIN_STEP);
+        long watts = floor + getSummary(row, stepColumn);
         return getSummary(row, Summary.CAPACITY) >= Math.max(1, watts) ? watts : floor;
     }
 

@@ -23,6 +23,16 @@ final class MinimumSteps {
         return stepWatts;
     }
 
+    /** Returns the {@link Summary#GOLD_STEP} of a parent of {@code children}. */
+    static long mergeGoldSteps(Child[] children, int row) {
+        long stepWatts = 0;
+        for (Child child : children) {
+            long childWatts = child.getStartingAllowance(row, Summary.GOLD_STEP) - child.getSummary(row, Summary.FLOOR);
+            stepWatts = stepWatts == 0 || childWatts == 0 ? stepWatts + childWatts : Math.min(stepWatts, childWatts);
+        }
+        return stepWatts;
+    }
+
     /** Moves each share of {@code targets} that is below its child's step to the best unserved ranks that can use it. */
     static void reassignShares(Child[] children, int row, long[] targets) {
         long freeWatts = 0;
@@ -65,10 +75,14 @@ final class MinimumSteps {
         return maxWatts - freeWatts;
     }
 
-    /** Returns whether the child's queue can start on {@code target}, but not on the share that it holds. */
+    /** Returns whether the child's queue, or its gold, can start on {@code target}, but not on the share that it holds. */
     static boolean completesStep(Child child, int row, long target) {
-        return computeUnusableWatts(child, row, child.getTarget(row)) > 0
-                && computeUnusableWatts(child, row, target) == 0;
+        long goldWatts = child.getStartingAllowance(row, Summary.GOLD_STEP);
+        return (computeUnusableWatts(child, row, child.getTarget(row)) > 0
+                        && computeUnusableWatts(child, row, target) == 0)
+                || (child.getSummary(row, Summary.GOLD_STEP) > 1
+                        && child.getTarget(row) < goldWatts
+                        && target >= goldWatts);
     }
 
     private static long computeUnusableWatts(Child child, int row, long target) {
@@ -108,6 +122,6 @@ final class MinimumSteps {
         boolean hasRequests = child.getSummary(row, Summary.MIN_STEP) > 0 || child.hasQueue(row);
         return Math.max(
                 child.getSummary(row, hasRequests ? Summary.RENT_POINTS : Summary.FLOOR),
-                child.getStartingAllowance(row));
+                child.getStartingAllowance(row, Summary.MIN_STEP));
     }
 }

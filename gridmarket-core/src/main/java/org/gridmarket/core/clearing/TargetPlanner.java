@@ -39,7 +39,10 @@ final class TargetPlanner {
         Apportionment.interpolate(targets, upperBounds, budget);
         if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
             if (!ranked) {
-                new StepReservations(children, row, targets, sum.get(Summary.FLOOR)).raiseTargets();
+                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.MIN_STEP).raiseTargets();
+            }
+            if (!ranked && sum.get(Summary.GOLD_STEP) > 1) {
+                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.GOLD_STEP).raiseTargets();
             }
             MinimumSteps.reassignShares(children, row, targets);
         }

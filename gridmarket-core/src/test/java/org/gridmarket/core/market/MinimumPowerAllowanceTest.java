@@ -9,7 +9,6 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -130,7 +129,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("a summary has only the least step of its queue, which is that of the bronze order")
     void bronzeOnItsFeederDoesNotHideTheMinimumOfGold() {
         TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
         queueFixedOrder(grid, "gold", 7000, buy(3500).withLevel(ServiceLevel.GOLD));
@@ -143,6 +141,30 @@ class MinimumPowerAllowanceTest {
         grid.advanceThroughGates(12);
 
         assertThat(grid.sumEnergyWh("gold")).isEqualTo(3500);
+    }
+
+    /** Gold is on "left". A small bronze order queues on its feeder or its substation, and a large one competes at the supply point. */
+    @ParameterizedTest
+    @CsvSource({"BUY, a, 0, 1", "SELL, a, 150, 5", "BUY, c, 150, 1", "SELL, c, 0, 5"})
+    void smallerOrderDoesNotHideTheMinimumOfGoldFromAnAncestor(
+            Side side, String smallId, int holdbackPermille, int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .set(Parameter.HOLDBACK_PERMILLE, holdbackPermille)
+                .assignShards(shardCount)
+                .build();
+        queueFixedOrder(grid, "gold", 7000, TestOrder.of(side, 7000).withLevel(ServiceLevel.GOLD));
+        grid.place(smallId, TestOrder.of(side, 2000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", TestOrder.of(side, 20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 10_000);
+        grid.runTicks(60);
+        grid.advanceThroughGates(12);
+
+        assertThat(Math.abs(grid.sumEnergyWh("gold"))).isEqualTo(7000);
+        grid.finishAudit();
     }
 
     @Test
