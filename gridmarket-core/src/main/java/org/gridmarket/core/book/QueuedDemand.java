@@ -31,8 +31,8 @@ final class QueuedDemand {
     /** By slot, the {@link Summary#GOLD_STEP}. */
     private final int[] goldStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
-    /** The unranked slots in which a gold request can use any power. */
-    private final BitSet flexibleGoldSlots = new BitSet();
+    /** The slots in which a share below the gold step must stay, because another gold order or a pending release can use it. */
+    private final BitSet flexibleSlots = new BitSet();
 
     /** A sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
     private final int[][] rangeStepWatts = new int[floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
@@ -52,7 +52,7 @@ final class QueuedDemand {
         Arrays.fill(unstartedWatts, 0, slotCount, 0);
         Arrays.fill(minStepWatts, 0, slotCount, 0);
         Arrays.fill(goldStepWatts, 0, slotCount, 0);
-        flexibleGoldSlots.clear();
+        flexibleSlots.clear();
         rankedRequests.clear();
     }
 
@@ -64,7 +64,7 @@ final class QueuedDemand {
         levelWatts[level][firstSlot] += watts;
         levelWatts[level][endSlot] -= watts;
         if (level == ServiceLevel.GOLD.ordinal() && stepWatts <= 1 && watts > 0) {
-            flexibleGoldSlots.set(firstSlot, endSlot);
+            flexibleSlots.set(firstSlot, endSlot);
         }
     }
 
@@ -104,6 +104,7 @@ final class QueuedDemand {
 
     void addRelease(int slot, long watts) {
         releaseWatts[slot] += watts;
+        flexibleSlots.set(slot);
     }
 
     void addOversized(int slot, long watts) {
@@ -151,7 +152,7 @@ final class QueuedDemand {
     }
 
     int getGoldStepWatts(int slot) {
-        return flexibleGoldSlots.get(slot) ? 1 : goldStepWatts[slot];
+        return flexibleSlots.get(slot) ? 1 : goldStepWatts[slot];
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {

@@ -167,6 +167,30 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
+    /** The buy of "e" relies on the cancelled sell. The new limit holds its release or one gold order, but not both. */
+    @Test
+    void goldStepTakesNoHeadroomFromAPendingRelease() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 0, 100_000)
+                .addNode("third", "substation", 100_000)
+                .addDevices("third", "e")
+                .build();
+        grid.setLimits("substation", 0, 100_000);
+        grid.place("c", sell(1000).withSlots(8, 8));
+        grid.place("e", buy(1000).withSlots(8, 8));
+        grid.runTicks(60);
+        assertThat(grid.cancel("c").pendingReleaseWh()).isEqualTo(1000);
+        TestOrder order = buy(3500).withSlots(8, 11).withLevel(ServiceLevel.GOLD);
+        queueFixedOrder(grid, "gold", 7000, order);
+        grid.enrolDevice(new Device("other", "home-other", "right", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.place("other", order);
+        grid.runTicks(60);
+
+        grid.setLimits("substation", 8000, 100_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
     @Test
     void holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze() {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 8000)
