@@ -12,3 +12,12 @@
 - **What failed.** An independent test found that one timer for all rows let a deadlock curtail gold in another slot at once. Each row now has its own
   (`deadlockInOneSlotDoesNotCurtailGoldInAnother`).
 - **Cost.** A parent stores one expiry for each waiting row. Such a derating takes 5 s longer, and can curtail a higher rank than the fills that stay firm.
+
+## The allowance of the subtree's turns
+
+- **Found by** the same seed, after a change of the supply rules had shifted it.
+- **Symptom.** A feeder kept an excess of 4 W, because its cut needed a grant of 4 W.
+- **Cause.** A sibling subtree drained in turns of 4 W, and held that allowance throughout. After the timeout, the root still counted on its return, and so cut nobody.
+- **Fix.** The siblings make room for that allowance too.
+- **Test.** `NegativeCapacityTest.deratingDoesNotWaitForTheAllowanceOfASiblingsTurns`, whose delay of 12 ticks fails without the fix.
+- **Cost.** The siblings lose one turn's power more.

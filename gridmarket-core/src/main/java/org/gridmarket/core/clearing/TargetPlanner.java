@@ -165,7 +165,9 @@ final class TargetPlanner {
             return floor;
         }
         long reliefWatts = child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED_RELIEF);
-        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts) : Long.MIN_VALUE;
+        // The child keeps the allowance for its turns for as long as it needs that relief.
+        long turnWatts = reliefWatts > 0 ? child.getRequiredWatts(row) : 0;
+        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts + turnWatts) : Long.MIN_VALUE;
     }
 
     /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child gets no grant for one. */

@@ -197,6 +197,44 @@ class NegativeCapacityTest {
         assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
+    /** The substation drains in turns of 4 W, and holds that allowance. The cut of the sell on "fifth" needs 4 W too. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 12, 16})
+    void deratingDoesNotWaitForTheAllowanceOfASiblingsTurns(int delayTickCount) {
+        TestGrid grid = new GridBuilder()
+                .addNode("primary", null, 40_000)
+                .addNode("substation", "primary", 20_000)
+                .addNode("branch", "substation", 20_000)
+                .addNode("left", "substation", 20_000)
+                .addNode("right", "branch", 20_000)
+                .addNode("fourth", "branch", 20_000)
+                .addNode("third", "primary", 20_000)
+                .addNode("fifth", "primary", 20_000)
+                .addDevices("left", "a")
+                .addDevices("right", "c")
+                .addDevices("third", "e")
+                .addDevices("fourth", "f")
+                .addDevices("fifth", "g")
+                .assignShards(8)
+                .build();
+        setBaseLoad(grid, "substation", -3000);
+        grid.place("a", buy(3000).withLevel(ServiceLevel.BRONZE));
+        grid.place("c", sell(2500));
+        grid.place("f", buy(1000).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", buy(2000).withLevel(ServiceLevel.GOLD));
+        grid.place("g", sell(500));
+        grid.runPriceRounds();
+        grid.runPriceRounds();
+        grid.setLimits("substation", 4, 0);
+        grid.runPriceRounds();
+
+        grid.setLimits("primary", 2000, 40_000);
+        grid.runTicks(delayTickCount);
+        grid.setLimits("fifth", 20_000, 996);
+
+        assertChangesBecomeEffective(grid);
+    }
+
     /** No sibling can remove the excess of slot 1. In slot 2 the sell is on the buy's own feeder, so the subtree can drain. */
     @Test
     void deadlockInOneSlotDoesNotCurtailGoldInAnother() {
