@@ -21,12 +21,19 @@ Seeds 1 to 25,000 of each workload then had seven failures on commit `2570d65b`.
 
 Those 100,000 seeds all pass on commit `ea609608`.
 
-## Open: a feeder's slice has a worse price than the supply point
+## Four later seeds
 
-Of seeds 34,001 to 44,000 of two workloads, `TIGHT` 36082 and `OVERLOAD` 43719 fail on commit `0a0c108b`. In both, an order with a limit price waits in the running slot.
-It accepts the supply point's price, but its feeder has the next tranche's, and reports no demand. Why no round corrects that is not traced.
+On `e514edf7`, an order waited beside idle headroom with four seeds. The two tests fail without their fixes.
 
-## Seeds that still fail
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| `TIGHT` 36082, `OVERLOAD` 43719 | A round cuts the rounding of all feeders from the transfers that were prepared, often one feeder's. That took its whole share of 2 or 3 Wh, so it quoted the next tranche. An order whose limit price refused that requested no depth | A feeder without depth demands 1 Wh if its share is within the rounding. Of 105 small cases, 42 failed before and none after | `roundingDoesNotTakeTheLastDepthOfAFeeder` |
+| `OVERLOAD` 3823 | An order whose minimum power exceeded its feeder's capacity requested the device's rating. Its smaller sibling requested nothing, and so reported no step | The sibling's step counts | `orderStartsOnTheShareThatItsOversizedSiblingRequests` |
 
-On `e514edf7`, an order waits beside idle headroom with seeds 21,902 and 36,082 of `TIGHT`, and 3,823 and 43,719 of `OVERLOAD`. In the two higher ones, a feeder's slice
-keeps a worse price than its supply point. None was traced further, and each is an expected failure of `FailingSeedsTest`.
+The first fix can cost a further round near a tranche edge.
+
+## Open: slow turns at a tranche edge
+
+In `TIGHT` 21902, a buy on one feeder needs the relief of a sell on another, and the sell's limit price allows only the 43 Wh up to a tranche edge. They fill in
+turns of about 100 W, which end within 10 s after the checker's 60 s. `ProgressChecker` sizes a turn by headroom alone. Its timeout is unchanged, and the seed is an expected
+failure of `FailingSeedsTest`.

@@ -27,14 +27,18 @@ Each test fails without the fix. Requesting the minimum power in every slot woul
 - **What failed.** An independent test found that the least step was reserved at the queue's top rank, so bronze beside gold took 14 kWh from silver.
   The lowest band now decides (`bronzeGetsNoStepAtTheRankOfGoldOnItsFeeder`). The measurements above precede that correction.
 
-## Still open
+## Gold lost its minimum power to bronze
 
-The same test found two more ways in which gold with a minimum power gets nothing while bronze fills. Both predate the fix, and are expected failures.
+The same test found two more ways in which gold with a minimum power got nothing while bronze filled. Each test below fails without its fix.
 
-| Test | Cause |
-|---|---|
-| `bronzeOnItsFeederDoesNotHideTheMinimumOfGold` | A summary has one step, the least of its queue |
-| `holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze` | Holdback leaves gold less than its minimum, and bronze books its own part meanwhile |
+| Cause | Fix | Test |
+|---|---|---|
+| Holdback or a partial grant left gold less than its minimum, and bronze booked its own part meanwhile | The matcher closes such a row to lower levels until the next pass, if the order could otherwise book it and the unsold headroom holds its minimum. Silver does the same. Nothing is reserved from the gate on | `holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze`, `lowerLevelGetsWhatTheMinimumOfAHigherOneLeaves`, `cancelOfGoldEndsItsReservation` |
+| A summary had one step, the least of its queue | `Summary.GOLD_STEP` is reserved at the rank of gold. An order reports it only in the first slots that complete it, or bronze on its feeder would get the others | `bronzeOnItsFeederDoesNotHideTheMinimumOfGold`, `smallerOrderDoesNotHideTheMinimumOfGoldFromAnAncestor` |
+| The first version of that fix took the step from another feeder's pending release | A release counts as a gold step of 1 W | `goldStepTakesNoHeadroomFromAPendingRelease` |
 
-A step for each level would not suffice, because a feeder's bronze can take any share that holdback keeps gold from using. Both need a reservation
-inside the feeder, which was not attempted.
+In 1,000 random books of three to five orders, at least one of them gold with a fixed power, gold's energy rose from 10.7 to 11.3 MWh. It rose by over 300 Wh in 80
+books. It fell in two, in which a second gold order arrived after the others had booked.
+
+- **Cost.** One more column in each summary. In a reserved slot, a lower level's command queues, and one that names a quote cannot use the slot. Throughput was not measured.
+- **Limits.** Silver has no step of its own in a summary. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.
