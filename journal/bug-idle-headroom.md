@@ -35,5 +35,5 @@ The first fix can cost a further round near a tranche edge.
 ## Open: slow turns at a tranche edge
 
 In `TIGHT` 21902, a buy on one feeder needs the relief of a sell on another, and the sell's limit price allows only the 43 Wh up to a tranche edge. They fill in
-turns of about 100 W, which end within 10 s after the checker's 60 s. `ProgressChecker` sizes a turn by headroom alone. Its timeout is unchanged, and the seed is an expected
-failure of `FailingSeedsTest`.
+turns of about 100 W, which end within 10 s after the checker's 60 s. `ProgressChecker` sizes a turn by headroom alone. Its timeout is unchanged. The seed now passes, but only
+because its trades shifted. `sellAndBuyThatNeedEachOtherFillWithinAMinuteNearATrancheEdge` is an expected failure.

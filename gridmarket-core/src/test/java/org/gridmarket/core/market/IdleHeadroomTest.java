@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -153,6 +154,25 @@ class IdleHeadroomTest {
 
         assertThat(grid.sumEnergyWh("b")).isEqualTo(10);
         grid.finishAudit();
+    }
+
+    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. */
+    @Test
+    @ExpectedFailure("each turn of the two feeders is at most the depth up to the tranche edge")
+    void sellAndBuyThatNeedEachOtherFillWithinAMinuteNearATrancheEdge() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                .assignShards(4)
+                .build();
+        CapacityChangeTest.setBaseLoad(grid, "gsp", 10_000);
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 9914), new Tranche(20_000, 400_000));
+        grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
+
+        grid.place("a", buy(3500));
+        grid.place("c", sell(3500).withLimitPrice(5000));
+        grid.runTicks(240);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
     }
 
     /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */

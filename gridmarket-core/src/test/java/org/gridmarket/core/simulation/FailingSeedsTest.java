@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +39,6 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a sell's limit price keeps its turns with a buy at about 100 W, and they outlast the timeout")
     void sellUsesHeadroomInTheRunningSlot() {
         new FaultSimulation(21_902, Profile.TIGHT).runSteps();
     }
