@@ -25,7 +25,7 @@ Each test fails without the fix. Requesting the minimum power in every slot woul
 - **Cost.** A parent sorts its children in more rows. Throughput was not measured. On five one-day cases of `evaluate_allocation.py`, with
   seeds 7101 and 7102, the share of the optimum moved by at most 0.1 point.
 - **What failed.** An independent test found that the least step was reserved at the queue's top rank, so bronze beside gold took 14 kWh from silver.
-  The lowest band now decides (`bronzeGetsNoStepAtTheRankOfGoldOnItsFeeder`). The measurements above precede that correction.
+  The lowest band then decided (`bronzeGetsNoStepAtTheRankOfGoldOnItsFeeder`). The measurements above precede that correction.
 
 ## Gold lost its minimum power to bronze
 
@@ -35,10 +35,11 @@ The same test found two more ways in which gold with a minimum power got nothing
 |---|---|---|
 | Holdback or a partial grant left gold less than its minimum, and bronze booked its own part meanwhile | The matcher closes such a row to lower levels until the next pass, if the order could otherwise book it and the unsold headroom holds its minimum. Silver does the same. Nothing is reserved from the gate on | `holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze`, `lowerLevelGetsWhatTheMinimumOfAHigherOneLeaves`, `cancelOfGoldEndsItsReservation` |
 | A summary had one step, the least of its queue | `Summary.GOLD_STEP` is reserved at the rank of gold. An order reports it only in the first slots that complete it, or bronze on its feeder would get the others | `bronzeOnItsFeederDoesNotHideTheMinimumOfGold`, `smallerOrderDoesNotHideTheMinimumOfGoldFromAnAncestor` |
-| The first version of that fix took the step from another feeder's pending release | A release counts as a gold step of 1 W | `goldStepTakesNoHeadroomFromAPendingRelease` |
+| An independent test of the markets found that the lowest band's rank let bronze on its feeder cost gold its step, also with default vehicles. It did the same to silver | The gold step covers gold. The least step now has the best rank below gold | `GoldMinimumPowerTest`, with 576 books, and `bronzeOnItsFeederDoesNotLowerTheRankOfSilversStep` |
+| The first version of the gold step took it from another feeder's pending release | A release counts as a gold step of 1 W | `goldStepTakesNoHeadroomFromAPendingRelease` |
 
 In 1,000 random books of three to five orders, at least one of them gold with a fixed power, gold's energy rose from 10.7 to 11.3 MWh. It rose by over 300 Wh in 80
 books. It fell in two, in which a second gold order arrived after the others had booked.
 
 - **Cost.** One more column in each summary. In a reserved slot, a lower level's command queues, and one that names a quote cannot use the slot. Throughput was not measured.
-- **Limits.** Silver has no step of its own in a summary. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.
+- **Limits.** Silver has no step of its own in a summary, so a smaller order can hide its minimum. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.

@@ -93,17 +93,20 @@ final class StepReservations {
         return Arrays.stream(watts).sum() <= totalWatts;
     }
 
-    /** A feeder reserves a gold step for gold. Any order can take the least step, so the lowest band with demand decides that. */
+    /**
+     * A feeder reserves a gold step for gold. Any order can take the least step, so that has the rank of gold only if no lower level
+     * queues. At the rank of silver it can displace only bronze.
+     */
     private long getRank(int index) {
         if (stepColumn == Summary.GOLD_STEP) {
             return RankHistogram.PRIORITY_RANK;
         }
         Child child = children[index];
-        int band = 0;
-        while (band < Summary.BAND_COUNT - 1
-                && child.getSummary(row, Summary.BAND_POINTS + band + 1)
-                        == child.getSummary(row, Summary.BAND_POINTS)) {
-            band++;
+        int band = Summary.BAND_COUNT - 1;
+        while (band > 0
+                && child.getSummary(row, Summary.BAND_RANKS + band) >= RankHistogram.PRIORITY_RANK
+                && child.getSummary(row, Summary.BAND_POINTS + band) < child.getSummary(row, Summary.BAND_POINTS)) {
+            band--;
         }
         return child.getSummary(row, Summary.BAND_RANKS + band);
     }

@@ -143,6 +143,20 @@ class MinimumPowerAllowanceTest {
         assertThat(grid.sumEnergyWh("gold")).isEqualTo(3500);
     }
 
+    @Test
+    void bronzeOnItsFeederDoesNotLowerTheRankOfSilversStep() {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
+        queueFixedOrder(grid, "silver", 7000, buy(3500).withLevel(ServiceLevel.SILVER));
+        queueFixedOrder(grid, "bronze", 7000, buy(3500).withLevel(ServiceLevel.BRONZE));
+        grid.place("c", buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 10_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("silver")).isEqualTo(3500);
+    }
+
     /** Gold is on "left". A small bronze order queues on its feeder or its substation, and a large one competes at the supply point. */
     @ParameterizedTest
     @CsvSource({"BUY, a, 0, 1", "SELL, a, 150, 5", "BUY, c, 150, 1", "SELL, c, 0, 5"})
