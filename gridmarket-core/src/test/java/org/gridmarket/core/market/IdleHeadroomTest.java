@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -15,6 +16,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,26 @@ class IdleHeadroomTest {
         grid.runPriceRounds();
 
         assertThat(grid.getFlowWatts("left", 0)).isEqualTo(7000);
+    }
+
+    /** The gold order requests the device's whole rating, which exceeds its feeder's limit. Slot 0 is ranked, and slot 6 is not. */
+    @ParameterizedTest
+    @CsvSource({"BUY, 0", "BUY, 6", "SELL, 0", "SELL, 6"})
+    void orderStartsOnTheShareThatItsOversizedSiblingRequests(Side side, int slot) {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 5000).build();
+        enrolFixedPowerDevice(grid);
+        grid.enrolDevice(new Device("other", "other-home", "right", DeviceKind.BATTERY, 7000, 7000, 7000));
+        TestOrder order = TestOrder.of(side, 3500).withSlots(slot, slot).withLevel(ServiceLevel.GOLD);
+        grid.place("other", order);
+        grid.submit("fixed", Action.PLACE, "oversized", order, Command.NO_QUOTE);
+        grid.place("fixed", order.withPower(4000).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 6000, 6000);
+        grid.runTicks(60);
+
+        assertThat(Math.abs(grid.getFlowWatts("left", slot))).isEqualTo(4000);
+        grid.finishAudit();
     }
 
     /** Below the substation, "left" needs 7 kW to start, and the 1 W of "right" gives no whole Wh. */
@@ -109,6 +131,48 @@ class IdleHeadroomTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("e")).isEqualTo(4000);
+    }
+
+    /** The first buy leaves 30 Wh of the cheap tranche. The share of "small" is 1 Wh, which is less than the four feeders' rounding. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void roundingDoesNotTakeTheLastDepthOfAFeeder(int shardCount) {
+        GridBuilder builder = new GridBuilder()
+                .addNode("gsp", null, 100_000)
+                .addNode("small", "gsp", 5000)
+                .addDevices("small", "a", "b");
+        List.of("first", "second", "third").forEach(id -> builder.addNode(id, "gsp", 50_000));
+        TestGrid grid = builder.assignShards(shardCount).build();
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 660), new Tranche(90_000, 400_000));
+        grid.runPriceRounds();
+        grid.place("a", buy(300));
+        grid.runTicks(60);
+
+        grid.place("b", buy(10).withLimitPrice(2000));
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(10);
+        grid.finishAudit();
+    }
+
+    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. */
+    @Test
+    @ExpectedFailure("each turn of the two feeders is at most the depth up to the tranche edge")
+    void sellAndBuyThatNeedEachOtherFillWithinAMinuteNearATrancheEdge() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                .assignShards(4)
+                .build();
+        CapacityChangeTest.setBaseLoad(grid, "gsp", 10_000);
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 9914), new Tranche(20_000, 400_000));
+        grid.advanceTo(toSlotMillis(1) - 2 * MINUTE_MILLIS);
+
+        grid.place("a", buy(3500));
+        grid.place("c", sell(3500).withLimitPrice(5000));
+        grid.runTicks(240);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
     }
 
     /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */
