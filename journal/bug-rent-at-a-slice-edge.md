@@ -26,5 +26,5 @@ test showed that a derating of the supply point then made the spread negative: e
 - An ancestor's cut that does not follow the feeders' shares still moves money from the margin to the spread.
 - Simultaneous deratings of several feeders across an edge make the spread negative. This is a cost of the fix.
 
-`MoneyPropertiesTest.auditAcceptsCurtailments` fails 1 of seeds 0 to 1,999, and 4 with the slice's value. In seed 1,482, `audit` finds the devices 5p short.
-Its events show curtailments across an edge just after a new feeder. The cause was not traced further.
+In 26 of the 6,000 slots of seeds 0 to 1,999 of `MoneyPropertiesTest.auditAcceptsCurtailments`, the spread ends below −1p, by £5.18 in total.
+`audit` [no longer relies on that value](bug-audit-trusts-spread.md).

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.PriceBounds.CostRange;
 import org.gridmarket.core.audit.SlotHistory.BaseLoadChange;
+import org.gridmarket.core.audit.SlotHistory.Costs;
 import org.gridmarket.core.audit.SlotHistory.Transition;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -29,6 +30,7 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -52,8 +54,8 @@ public final class SupplyAudit {
     private final PropagationLog propagationLog = new PropagationLog();
     private final List<PropagationLog> propagationLogs = new ArrayList<>(List.of(propagationLog));
 
-    /** The postings with rent since the last event. */
-    private final List<Posting> rentPostings = new ArrayList<>();
+    /** The postings since the last event, without those that only correct the supplier's payment. */
+    private final List<Posting> tradePostings = new ArrayList<>();
 
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
 
@@ -77,14 +79,17 @@ public final class SupplyAudit {
         Money money = Money.ZERO;
         boolean unbalanced;
 
+        /** The energy value that the markets posted for curtailments, as a cost. */
+        BigInteger curtailmentCost = BigInteger.ZERO;
+
         /** What curtailed energy was worth less on its slices than to the supplier. The spread can lose that before the next round. */
         BigInteger reversedSpread = BigInteger.ZERO;
 
-        /** The negative spreads of relief trades, which their other sides may not have offset. */
-        BigInteger reliefSpread = BigInteger.ZERO;
-
-        BigInteger computeSpreadAtSliceValues() {
-            return money.supplySpread().add(reversedSpread);
+        /** Returns the supply spread if the curtailments count for their value on the slices, limited to {@code bounds}. */
+        BigInteger computeSpread(CostRange bounds) {
+            BigInteger cost =
+                    curtailmentCost.max(bounds.lowest()).add(reversedSpread).min(bounds.highest());
+            return money.supplySpread().subtract(curtailmentCost).add(cost);
         }
 
         void add(Slot other) {
@@ -93,7 +98,7 @@ public final class SupplyAudit {
             money = money.plus(other.money);
             unbalanced |= other.unbalanced;
             reversedSpread = reversedSpread.add(other.reversedSpread);
-            reliefSpread = reliefSpread.add(other.reliefSpread);
+            curtailmentCost = curtailmentCost.add(other.curtailmentCost);
         }
     }
 
@@ -157,40 +162,61 @@ public final class SupplyAudit {
     public void accept(DeviceEvent event) {
         // Relief fills only queued orders.
         if (event.getType() == EventType.FILLED) {
-            rentPostings.forEach(posting -> addRelief(posting, event.getTimeMillis()));
+            tradePostings.stream()
+                    .filter(posting -> RentPayments.computeRent(posting) != 0 && hasEnergyOf(event, posting))
+                    .forEach(posting -> addRelief(posting, event.getTimeMillis()));
+        } else if (event.getType() == EventType.CURTAILED) {
+            tradePostings.forEach(this::addCurtailment);
         }
-        rentPostings.clear();
+        tradePostings.clear();
         for (int index = 0; index < event.getChangeCount(); index++) {
             addImport(
                     event.getFeederId(),
                     event.getChangeStartMillis(index),
                     event.getChangeEnergyWh(index),
-                    event.getTimeMillis());
+                    event.getTimeMillis(),
+                    event.getChangeKind(index));
         }
     }
 
-    void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
+    private boolean hasEnergyOf(DeviceEvent event, Posting posting) {
+        long energyWh = 0;
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            if (event.getChangeStartMillis(index) / slotMillis == posting.slotStartMillis() / slotMillis) {
+                energyWh += Math.abs(event.getChangeEnergyWh(index));
+            }
+        }
+        return energyWh >= Math.abs(posting.energyWh());
+    }
+
+    void addImport(String feederId, long startMillis, long importWh, long tradeMillis, FillKind kind) {
         getTree(feederId)
                 .getSlot(startMillis - startMillis % slotMillis)
                 .history
-                .addTrade(tradeMillis, importWh);
+                .addTrade(tradeMillis, importWh, kind == FillKind.CURTAILMENT);
     }
 
     /** Must precede the event of the posting. */
     public void accept(Posting posting) {
-        if (posting.energyWh() == 0 && posting.supplyAmount() == 0) {
-            // Only the reversal of a curtailment's spread has neither.
-            Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
+        if (posting.energyWh() != 0 || posting.deviceAmount() != 0 || RentPayments.computeRent(posting) != 0) {
+            tradePostings.add(posting);
+        }
+    }
+
+    void addCurtailment(Posting posting) {
+        Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
+        slot.curtailmentCost =
+                slot.curtailmentCost.add(BigInteger.valueOf(posting.supplyAmount() + posting.supplySpread()));
+        if (posting.energyWh() == 0 && posting.deviceAmount() == 0) {
             slot.reversedSpread = slot.reversedSpread.add(BigInteger.valueOf(Math.max(0, -posting.supplySpread())));
-        } else if (RentPayments.computeRent(posting) != 0) {
-            rentPostings.add(posting);
         }
     }
 
     void addRelief(Posting posting, long marketMillis) {
-        Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
-        slot.rentPayments.addPosting(posting, marketMillis);
-        slot.reliefSpread = slot.reliefSpread.add(BigInteger.valueOf(Math.min(0, posting.supplySpread())));
+        getTree(posting.feederId())
+                .getSlot(posting.slotStartMillis())
+                .rentPayments
+                .addPosting(posting, marketMillis);
     }
 
     public void accept(SettlementRow row) {
@@ -241,8 +267,11 @@ public final class SupplyAudit {
         return slotCount;
     }
 
-    /** @param rounding the most by which the markets' whole Wh can change an amount */
-    private record Comparison(long startMillis, Slot slot, CostRange cost, BigInteger rounding) {
+    /**
+     * @param spread see {@link Slot#computeSpread}
+     * @param rounding the most by which the markets' whole Wh can change an amount
+     */
+    private record Comparison(long startMillis, Slot slot, CostRange cost, BigInteger spread, BigInteger rounding) {
         /** Returns the cost in the range that is closest to the supplier's payment. */
         BigInteger getClosestCost() {
             return slot.money.paidToSupply().max(cost.lowest()).min(cost.highest());
@@ -251,7 +280,9 @@ public final class SupplyAudit {
         BigInteger computeDeviation() {
             BigInteger underpayment = getClosestCost().subtract(slot.money.paidToSupply());
             BigInteger deviation = slot.unbalanced
-                    ? underpayment.subtract(slot.computeSpreadAtSliceValues()).add(slot.reliefSpread)
+                    ? underpayment
+                            .subtract(spread)
+                            .add(slot.rentPayments.sumNegativeSpreads(slot.history.computePriceRange()))
                     : underpayment.abs();
             return deviation.subtract(rounding).max(BigInteger.ZERO);
         }
@@ -274,11 +305,12 @@ public final class SupplyAudit {
         slotStartsByPeriod.forEach((periodMillis, slotStarts) -> {
             for (long startMillis : slotStarts) {
                 Slot slot = tree.getSlot(startMillis);
-                CostRange cost = slot.history.computeCost(
+                Costs costs = slot.history.computeCosts(
                         changesByPeriod.getOrDefault(periodMillis, List.of()), this::findTransition, slotMillis / 1000);
                 // Each market rounds its part of every tranche edge to a whole Wh.
                 BigInteger rounding = BigInteger.valueOf(tree.marketIds.size() * slot.history.computePriceRange());
-                comparisons.add(new Comparison(startMillis, slot, cost, rounding));
+                comparisons.add(new Comparison(
+                        startMillis, slot, costs.total(), slot.computeSpread(costs.curtailments()), rounding));
             }
         });
         return comparisons;
@@ -341,15 +373,15 @@ public final class SupplyAudit {
     private void checkDevices(String rootId, Tree tree, Comparison comparison, Violations violations) {
         Money money = comparison.slot.money;
         BigInteger rent = money.computeNetworkRent();
-        BigInteger paid = money.paidToSupply()
-                .add(comparison.slot.computeSpreadAtSliceValues())
-                .add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
+        BigInteger paid =
+                money.paidToSupply().add(comparison.spread).add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
         if (paid.add(comparison.rounding).compareTo(comparison.cost.lowest()) >= 0) {
             return;
         }
         BigInteger tolerance = comparison.rounding.add(comparison.slot.rentPayments.computeUnfundedLimit(
                 comparison.startMillis,
                 comparison.startMillis + slotMillis,
+                comparison.slot.history.computePriceRange(),
                 hasCapacityChange(tree, comparison.startMillis),
                 propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {

@@ -10,6 +10,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -72,7 +73,7 @@ class RentPaymentsTest {
                 new Operation.PublishSupply(
                         "gsp", List.of(new SlotSupply(slotMillis, List.of(new Tranche(0, 400_000))))),
                 0);
-        audit.addImport("left", slotMillis, -1000, START_MILLIS);
+        audit.addImport("left", slotMillis, -1000, START_MILLIS, FillKind.FILL);
         audit.addRelief(
                 new Posting("left", slotMillis, -1000, -PREMIUM, 0, List.of(-PREMIUM, 0L, 0L), 0), START_MILLIS);
         audit.accept(new SettlementRow(slotMillis, "left", new Money(0, PREMIUM, 0, -PREMIUM)));

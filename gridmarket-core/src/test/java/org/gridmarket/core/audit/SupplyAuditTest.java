@@ -11,6 +11,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -40,7 +41,7 @@ class SupplyAuditTest {
         setBaseLoad(2000, TRADE_MILLIS);
         feederShard.apply(new Operation.OpenMarket("feeder"), TRADE_MILLIS);
         publishSupply(5000);
-        feederShard.addImport("feeder", SLOT_MILLIS, 5000, TRADE_MILLIS);
+        feederShard.addImport("feeder", SLOT_MILLIS, 5000, TRADE_MILLIS, FillKind.FILL);
     }
 
     private void setBaseLoad(int watts, long marketMillis) {
@@ -74,15 +75,79 @@ class SupplyAuditTest {
         assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
     }
 
-    @Test
-    void negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot() {
+    /** The published prices differ by 25p per kWh, so the spread needs 5.5 kWh. */
+    @ParameterizedTest
+    @CsvSource({"5500, 0", "5400, 1", "1, 1"})
+    void negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot(long energyWh, int expectedViolationCount) {
         feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, 1, COST, COST, List.of(COST, -COST), -COST), SLOT_MILLIS);
+                new Posting("feeder", SLOT_MILLIS, energyWh, COST, COST, List.of(COST, -COST), -COST), SLOT_MILLIS);
         BigInteger zero = BigInteger.ZERO;
         feederShard.acceptOpenSlot(new SettlementRow(
                 SLOT_MILLIS, "feeder", new Money(zero, zero, zero, zero, zero, BigInteger.valueOf(-COST))));
         settleAndCheck(COST);
-        assertViolationCounts(0, 0);
+        assertViolationCounts(expectedViolationCount, 0);
+    }
+
+    /** The rounding allowance for a sale of 1 Wh is its rent and its spread. */
+    @ParameterizedTest
+    @CsvSource({"25000, 0", "1000000, 1"})
+    void negativeSpreadOfReliefExplainsNoDeficitBeyondThePublishedPrices(long deficit, int expectedViolationCount) {
+        feederShard.addRelief(
+                new Posting("feeder", SLOT_MILLIS, -1, -deficit - 1, 0, List.of(-1L, -deficit), -deficit),
+                TRADE_MILLIS);
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, deficit, 0, -deficit, 0, -deficit)));
+        settleAndCheck(COST);
+
+        assertViolationCounts(0, expectedViolationCount);
+    }
+
+    /**
+     * A curtailment of 1 kWh is worth 30p. On a slice it can be worth 5p, and each kWh that trades later can gain that difference.
+     * Here the devices pay {@code deficit} too little, and a reversal of that size is posted.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        "1000, 2000, 25000000, 0",
+        "1000, 2000, 26000000, 1",
+        "1000, 400, 10000000, 0",
+        "1000, 400, 11000000, 1",
+        "1000, 0, 1000000, 1",
+        "0, 2000, 1000000, 1"
+    })
+    void reversedSpreadExplainsOnlyWhatLaterTradesCanGain(
+            long curtailedWh, long laterWh, long deficit, int expectedViolationCount) {
+        long curtailmentMillis = TRADE_MILLIS + 600_000;
+        long value = curtailedWh * 30_000;
+        feederShard.addCurtailment(new Posting("feeder", SLOT_MILLIS, 0, 0, 0, List.of(0L, 0L), -deficit));
+        feederShard.addCurtailment(new Posting(
+                "feeder", SLOT_MILLIS, -curtailedWh, deficit - value, -value, List.of(0L, deficit), deficit));
+        feederShard.addImport("feeder", SLOT_MILLIS, -curtailedWh, curtailmentMillis, FillKind.CURTAILMENT);
+        feederShard.addImport("feeder", SLOT_MILLIS, laterWh, curtailmentMillis, FillKind.FILL);
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(-deficit, 0, 0, -deficit, 0, -deficit)));
+        settleAndCheck(COST - value + laterWh * 30_000);
+
+        assertViolationCounts(0, expectedViolationCount);
+    }
+
+    @Test
+    void undervaluedCurtailmentHidesNoDeficit() {
+        long value = 30_000_000;
+        feederShard.addCurtailment(new Posting("feeder", SLOT_MILLIS, -1000, 0, -value, List.of(0L, value), value));
+        feederShard.addImport("feeder", SLOT_MILLIS, -1000, TRADE_MILLIS + 600_000, FillKind.CURTAILMENT);
+        // The first buy paid 30p too little, which the curtailment's spread offsets in the settlement.
+        settleAndCheck(COST - value);
+
+        assertViolationCounts(0, 1);
+    }
+
+    @Test
+    void postingWithoutEnergyOrACurtailmentExplainsNoDeficit() {
+        long deficit = 1_000_000;
+        feederShard.accept(new Posting("feeder", SLOT_MILLIS, 0, -deficit, 0, List.of(0L, -deficit), -deficit));
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, deficit, 0, -deficit, 0, -deficit)));
+        settleAndCheck(COST);
+
+        assertViolationCounts(0, 1);
     }
 
     @ParameterizedTest
@@ -121,7 +186,7 @@ class SupplyAuditTest {
         List<Tranche> tranches = List.of(new Tranche(5000, 8000), new Tranche(10_000, 392_000));
         rootShard.apply(
                 new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
-        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + delayMillis);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + delayMillis, FillKind.FILL);
 
         assertThat(settleAndCheck(COST + paidAmount)).isOne();
         assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
@@ -141,7 +206,7 @@ class SupplyAuditTest {
         long gapMillis = SLOT_MILLIS + 2 * BaseLoad.PERIOD_MILLIS;
         List<Tranche> tranches = List.of(new Tranche(5000, 3000), new Tranche(30_000, 397_000));
         rootShard.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(gapMillis, tranches))), 0);
-        feederShard.addImport("feeder", gapMillis, 5000, TRADE_MILLIS);
+        feederShard.addImport("feeder", gapMillis, 5000, TRADE_MILLIS, FillKind.FILL);
         feederShard.accept(new SettlementRow(gapMillis, "feeder", new Money(COST, 0, COST, 0)));
 
         assertThat(settleAndCheck(COST)).isEqualTo(2);
@@ -187,7 +252,7 @@ class SupplyAuditTest {
         List<Tranche> tranches = List.of(new Tranche(100_000, 400_000));
         rootShard.apply(
                 new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
-        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000, FillKind.FILL);
         feederShard.addRelief(
                 new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0), changeMillis);
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));

@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -140,7 +139,6 @@ class MoneyPropertiesTest {
     }
 
     @Test
-    @ExpectedFailure("audit finds the devices 5p short after curtailments across an edge just after a new feeder")
     void auditAcceptsCurtailmentsJustAfterANewFeeder() {
         auditAcceptsCurtailments(1482);
     }

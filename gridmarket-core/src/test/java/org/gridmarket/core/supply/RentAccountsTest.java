@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.math.BigInteger;
 import java.util.List;
+import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -92,14 +93,34 @@ class RentAccountsTest {
         placeOrder(grid, "a", buy(5000));
         grid.setLimits("gsp", 4000, 400_000);
         grid.runTicks(tickCount);
-        NetworkNode node = new NetworkNode("new", "gsp", NodeKind.FEEDER, 400_000, 400_000);
-        grid.addMarket(new Operation.AddMarket(node, List.of("gsp"), List.of()), 0);
-        grid.apply(new Operation.AddChild("gsp", "new"));
-        grid.apply(new Operation.OpenMarket("new"));
+        addLargeFeeder(grid);
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
         assertAccountsAreZero(grid);
+    }
+
+    private static void addLargeFeeder(TestGrid grid) {
+        NetworkNode node = new NetworkNode("new", "gsp", NodeKind.FEEDER, 400_000, 400_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp"), List.of()), 0);
+        grid.apply(new Operation.AddChild("gsp", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+    }
+
+    /** Both the rescaled slices and the supplier's amounts value each curtailment in the dear tranche. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void auditAcceptsCurtailmentsThatCrossAnEdgeTogetherOnRescaledSlices(int tickCount) {
+        TestGrid grid = createTree(1);
+        placeOrder(grid, "a", buy(5000));
+        placeOrder(grid, "c", buy(5000));
+        List.of("left", "right").forEach(nodeId -> grid.setLimits(nodeId, 0, 400_000));
+        grid.runTicks(tickCount);
+        addLargeFeeder(grid);
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("gsp", 1)).isZero();
+        assertThat(grid.listSupplyViolations()).isEmpty();
     }
 
     @Test
@@ -144,8 +165,23 @@ class RentAccountsTest {
         return grid;
     }
 
+    /** As for the command, the slot is open while the supplier's correction waits for the partition to heal. */
     @Test
     void auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff() {
+        assertThat(sellReliefToACutOffBuyer().listSupplyViolations(SupplyAudit::acceptOpenSlot))
+                .isEmpty();
+    }
+
+    @Test
+    void supplierGetsTheCostOfASaleAcrossAnEdgeAfterThePartition() {
+        TestGrid grid = sellReliefToACutOffBuyer();
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    private static TestGrid sellReliefToACutOffBuyer() {
         TestGrid grid = createTree(4);
         grid.setLimits("substation", 12_000, 100_000);
         placeOrder(grid, "a", buy(6000).withPower(12_000));
@@ -159,7 +195,6 @@ class RentAccountsTest {
         grid.runPriceRounds();
 
         assertThat(List.of(grid.sumEnergyWh("b"), grid.sumEnergyWh("c"))).containsExactly(0L, -5000L);
-        // The fixture audits the slot as balanced, although the supplier's correction waits for the partition to heal.
-        assertThat(grid.listSupplyViolations()).allMatch(violation -> violation.startsWith("payments to the supplier"));
+        return grid;
     }
 }
