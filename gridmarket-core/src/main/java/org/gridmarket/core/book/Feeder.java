@@ -258,7 +258,10 @@ public final class Feeder implements Allocator {
         closer.expireOrders(clock.getMarketMillis() / 1000);
         book.fillCloser.closeFills(trader, clock.getMarketMillis() / 1000);
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
-            book.boundary.releaseUnused(row, book.positions.getFloor(row));
+            boolean urgent = !book.boundary.allowsRelief(row, this) || book.boundary.isAncestorOverloaded(row);
+            if (!book.deferredReturns.deferReturn(row, urgent)) {
+                book.boundary.releaseUnused(row, book.positions.getFloor(row));
+            }
             curveBuilder.publishPosition(row);
             if (book.boundary.mustCurtailBelowZero(row)) {
                 // The order may rest on an outdated figure, and the parent must then cut elsewhere.
@@ -269,6 +272,7 @@ public final class Feeder implements Allocator {
             }
         }
         book.urgentRows.clear();
+        book.deferredReturns.addRowsTo(book.urgentRows);
         book.slices.report();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());

@@ -123,13 +123,8 @@ class QueuedFillPriceTest {
     }
 
     @Test
-    @ExpectedFailure("a substation grants released headroom before the new level has returned from the supply point")
     void orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt() {
-        grid = GridBuilder.describeTree(400_000, 20_000, 100_000)
-                .addNode("other", "gsp", 100_000)
-                .assignShards(3)
-                .build();
-        publishSupply(createSupply(19_000), 2);
+        buildCongestedSubstation(3, createSupply(19_000));
         grid.place("c", buy(10_000).withPower(20_000));
         grid.runTicks(40);
         grid.place("a", buy(5000));
@@ -139,6 +134,26 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("org.gridmarket.core.supply.MoneyPropertiesTest#listSeeds")
+    void orderThatTakesHeadroomFromAnotherFeedersCancelPaysNoTrancheFromBeforeIt(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        SupplyModel supply = SupplyModel.createRandom(random, 30_000);
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        long importWh = side.getDirection().getSign() * random.nextLong(1000, 10_000);
+        buildCongestedSubstation(random.nextInt(1, 6), supply);
+        grid.place("c", TestOrder.of(side, 10_000).withPower(20_000));
+        grid.runTicks(40);
+        grid.place("a", TestOrder.of(side, Math.abs(importWh)).withPower(20_000));
+        grid.runTicks(random.nextInt(30, 40));
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(importWh);
+        assertThat(sumAmounts("a")).isCloseTo(supply.computeCost(0, importWh), within(6 * supply.computePriceRange()));
     }
 
     @Test
@@ -151,6 +166,15 @@ class QueuedFillPriceTest {
 
         long maxCommandSpread = 100_000_000;
         assertThat(sumAmounts("a")).isLessThanOrEqualTo(30_000L * 4000 + maxCommandSpread);
+    }
+
+    private void buildCongestedSubstation(int shardCount, SupplyModel supply) {
+        grid = GridBuilder.describeTree(400_000, 20_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .assignShards(shardCount)
+                .build();
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), supply.baseWatts()))));
+        publishSupply(supply, 2);
     }
 
     private static SupplyModel createSupply(int lowPriceWatts) {
