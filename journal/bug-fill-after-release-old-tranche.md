@@ -10,12 +10,16 @@
 - **Cost.** Such a fill waits for one round.
 - **On a cluster,** the original script's buy now pays £0.43.
 
-## Open: a cancel on another feeder
+## A cancel on another feeder
 
 A second test put the two homes on sibling feeders below a congested substation, and the buyer paid up to £2.00 instead of £0.20.
 
 - The substation grants the freed headroom at once, but the new level needs a round through the supply point. Between shards the grant arrives first.
 - A release executes in parts. The buyer can take the first part's headroom at the price of that moment, although the pending rest will lower it.
 
-No fix has been tried. A parent could hold such a grant until the round that its child has requested, which would delay headroom.
-`QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` is an expected failure.
+- **Fix.** If a feeder's trades since its last round and its waiting releases reach a better tranche, it keeps the freed allowance until the round has ended
+  (`DeferredReturns`). The new level has then passed the common parent before the grant. To the parent this equals a slow link.
+- **Test.** `QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` was an expected failure. Its random variant
+  passed 400 seeds, and 15 of its 40 fail without the fix.
+- **Cost.** That headroom is idle for the rounds, at most 3 s or 30 s of market time. A derating that needs it waits as long, unless it orders a curtailment. A feeder's snapshot has three more fields.
+- **Limit.** The running slot does not wait, because its energy perishes. An order there can still pay the tranche from before the cancel.

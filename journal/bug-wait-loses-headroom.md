@@ -27,5 +27,13 @@
 - **Test.** `QueuedFillPriceTest.fillKeepsWaitingIfARecallLeavesThePowerThatItNeeds` and `orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold`,
   which fail without the fix. On a cluster, the two original scripts now give £0.24 in 8 of 8 trees, and £1.20.
 - **Cost.** A fill without its margin can lose the energy of the seconds that it waits.
-- **Open.** A recall can cross the feeder's request on a link between shards. The feeder cannot tell whether it will outrank the other order, so it keeps the energy
-  and pays the dearer tranche. Keeping the allowance until the parent has seen the request is untried. `fillKeepsWaitingIfARecallCrossesItsRequest` is an expected failure.
+
+## A recall crossed the request
+
+- **Symptom.** On a link between shards, a recall for a bronze order left before the parent had seen the gold request. The gold fill paid £1.44 instead of £0.24.
+- **Cause.** The feeder cannot tell whether its request will outrank the cause of a recall, and filled at once to keep the energy.
+- **Fix.** `RecallHandler` keeps the reserved power for `curtailment_delay_millis`, the time that recalls get anyway. The fill executes on the slice only if the recall still
+  applies then, or when a curtailment is ordered. The kept power is at most what the feeder could trade before the signal, so it includes no later grant for relief.
+- **Test.** `QueuedFillPriceTest.fillKeepsWaitingIfARecallCrossesItsRequest` was an expected failure. In the seven cases of `deratingDuringAWaitBecomesEffective`,
+  a derating takes as many ticks with the deferral as without it.
+- **Cost.** The order that caused a recall gets the rest of the headroom at once, and the reservation's margin up to 750 ms later. A feeder's snapshot has two more fields.

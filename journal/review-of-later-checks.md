@@ -85,3 +85,6 @@ The reader of the repairs also read these changes, up to `213ff11e`, `29d7edb5`,
 | New in `RecoveryTest`: `marketTradesAfterTheRecoveryOfASecondSurvivor` | It failed at first, and now has 60 s of market time between the recoveries | Narrower. With no market time between them, one earlier recovery is enough to stop trading |
 | New in `QueuedFillPriceTest`: `orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold` | It allows the engine's maximum spread for a command | Looser than its name: the order may pay 83% more than the cheap tranche |
 | New in `MoneyPropertiesTest`: `auditAcceptsCurtailments` | Its default seeds omit 1,482, which fails | That seed is now an expected failure |
+
+The audit's allowances have since been [bounded](bug-audit-trusts-spread.md), and seed 1,482 passes. The cut-off buyer's test accepts no violation, and the
+running slot's test allows only the slices' rounding of 6 Wh.

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
@@ -28,6 +29,8 @@ public final class Boundary {
     /** The {@link Summary#DRAINED_VERSION} of a row that may still have fills. */
     private static final int NOT_DRAINED = -1;
 
+    private static final int NO_MIN_TARGET = Integer.MIN_VALUE;
+
     private final Horizon horizon;
     private final Table rows;
     private final Capacity capacity;
@@ -35,6 +38,9 @@ public final class Boundary {
     private final int depth;
     private final long ratingWatts;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
+
+    /** By row of the running slot, the target that applies while a feeder defers a lower one. */
+    private int[] minTargets = {NO_MIN_TARGET, NO_MIN_TARGET};
 
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
@@ -352,9 +358,33 @@ public final class Boundary {
     /** Returns whether {@code signal} will lower the target of {@code row} below {@code watts}, without a curtailment or a stop of sales. */
     public boolean isRecalledBy(Update signal, int row, long watts) {
         return link.peekIncoming(signal, row, Signal.TARGET) < Math.min(watts, getTarget(row))
-                && (link.peekIncoming(signal, row, Signal.TERMS)
-                                & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
-                        == 0;
+                && !isRestrictedBy(signal, row);
+    }
+
+    /** Returns whether {@code signal} orders a curtailment or stops the sales in {@code row}. */
+    public boolean isRestrictedBy(Update signal, int row) {
+        return (link.peekIncoming(signal, row, Signal.TERMS)
+                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
+                != 0;
+    }
+
+    /** Returns whether {@link #clearMinTarget} will lower the target of {@code row} below {@code watts}. */
+    public boolean isRecalled(int row, long watts) {
+        return link.getIncoming(row, Signal.TARGET) < Math.min(watts, getTarget(row));
+    }
+
+    /** Keeps the target of {@code row}, which is in the running slot, from falling below {@code watts} with the next signals. */
+    public void setMinTarget(int row, long watts) {
+        minTargets[row] = (int) watts;
+    }
+
+    public boolean hasMinTarget(int row) {
+        return minTargets[row] != NO_MIN_TARGET;
+    }
+
+    public void clearMinTarget(int row) {
+        minTargets[row] = NO_MIN_TARGET;
+        copyFromLink(row);
     }
 
     /** Receives a signal, and returns the rows that it changes. */
@@ -395,7 +425,8 @@ public final class Boundary {
                 row,
                 Row.ALLOWANCE,
                 link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
-        rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
+        int minTarget = row < minTargets.length ? minTargets[row] : NO_MIN_TARGET;
+        rows.set(row, Row.TARGET, Math.max(minTarget, link.getIncoming(row, Signal.TARGET)));
 
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
         boolean suspended =
@@ -410,6 +441,7 @@ public final class Boundary {
 
     public void closeSlot() {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
+        Arrays.fill(minTargets, NO_MIN_TARGET);
         capacity.closeSlot();
         link.closeSlot();
     }
@@ -424,5 +456,8 @@ public final class Boundary {
         capacity.transfer(codec);
         link.transfer(codec);
         recoveryPhase = recoveryPhase.transfer(codec);
+        if (codec.getVersion() > 2) {
+            minTargets = codec.transferDeltas(minTargets);
+        }
     }
 }

@@ -42,7 +42,9 @@ final class DeferredReturns {
         }
         rows.set(
                 row,
-                deferred && clock.getRealMillis() < deadlineRealMillis && clock.getMarketMillis() < deadlineMarketMillis);
+                deferred
+                        && clock.getRealMillis() < deadlineRealMillis
+                        && clock.getMarketMillis() < deadlineMarketMillis);
         return rows.get(row);
     }
 

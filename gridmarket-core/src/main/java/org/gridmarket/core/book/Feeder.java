@@ -32,6 +32,7 @@ public final class Feeder implements Allocator {
     private final OrderCloser closer;
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
+    private final RecallHandler recallHandler;
     private final Crosser crosser;
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
@@ -68,6 +69,7 @@ public final class Feeder implements Allocator {
         closer = new OrderCloser(book, trader);
         commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
         queueServer = new QueueServer(book, trader, matcher, releaser, closer);
+        recallHandler = new RecallHandler(book, queueServer, this::invalidate);
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
@@ -129,20 +131,10 @@ public final class Feeder implements Allocator {
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
 
-    /**
-     * Executes the fills that wait for depth, if {@code signal} recalls the headroom that they have reserved. It must precede the
-     * signal's receipt, so that the parent sees only sales that a longer delay of the signal would have allowed.
-     */
+    /** Protects the headroom that waiting fills have reserved from a recall in {@code signal}. It must precede the signal's receipt. */
     public void fillBeforeRecall(Update signal) {
-        if (!book.depthWait.hasReservations() || !horizon.getClock().isCurrentQuoteValid()) {
-            return;
-        }
-        for (Direction direction : Direction.BOTH) {
-            int row = Horizon.toRow(0, direction);
-            long neededWatts = book.positions.getFloor(row) + book.depthWait.sumNeededWatts(direction);
-            if (book.boundary.isRecalledBy(signal, row, neededWatts)) {
-                queueServer.serveReservations(direction);
-            }
+        if (book.depthWait.hasReservations() || recallHandler.isDeferring()) {
+            Direction.BOTH.forEach(direction -> recallHandler.previewSignal(signal, direction));
         }
     }
 
@@ -314,6 +306,7 @@ public final class Feeder implements Allocator {
                 curveTimer.request(ScanPriority.PROMPT);
             }
         }
+        Direction.BOTH.forEach(recallHandler::endExpiredDeferral);
         crosser.crossQueues();
         book.releaseWait.finishPass();
     }
@@ -324,6 +317,7 @@ public final class Feeder implements Allocator {
                 || book.slices.isReportDue()
                 || book.depthWait.isWaiting()
                 || book.releaseWait.isWaiting()
+                || recallHandler.isDeferring()
                 || releaser.isRetryDue()
                 || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
@@ -368,6 +362,7 @@ public final class Feeder implements Allocator {
         book.transfer(codec);
         periodReporter.copyFromLink();
         releaser.transfer(codec);
+        recallHandler.transfer(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);
         crosser.transfer(codec);

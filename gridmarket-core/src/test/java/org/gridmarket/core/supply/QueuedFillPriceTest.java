@@ -9,7 +9,6 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -21,6 +20,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,9 +101,25 @@ class QueuedFillPriceTest {
 
     /** Only the bronze order's feeder is on the parent's shard. */
     @Test
-    @ExpectedFailure("a feeder cannot tell whether its request in transit will outrank the cause of a recall")
     void fillKeepsWaitingIfARecallCrossesItsRequest() {
         assertGoldPaysTheLowPriceBesideBronze(2);
+    }
+
+    /** The derating arrives {@code tickCount} ticks into the fill's wait. It also takes 7 ticks if its recall is not deferred. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "2, 1", "2, 2", "4, 0", "4, 1", "4, 2"})
+    void deratingDuringAWaitBecomesEffective(int shardCount, int tickCount) {
+        buildGrid(60_000, 100_000, 3, shardCount, createSupply(16_000));
+        publishSupply(createSupply(16_000), 1);
+        grid.place("a", buy(6000).withPower(22_000).withSlots(0, 0));
+        grid.runTicks(tickCount);
+
+        grid.setLimits("gsp", 4000, 1_000_000);
+        grid.runTicks(7);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+        grid.finishAudit();
     }
 
     private void assertGoldPaysTheLowPriceBesideBronze(int shardCount) {
@@ -164,8 +180,8 @@ class QueuedFillPriceTest {
         grid.place("a", buy(30_000).withPower(22_000).withSlots(0, 3));
         grid.runTicks(40);
 
-        long maxCommandSpread = 100_000_000;
-        assertThat(sumAmounts("a")).isLessThanOrEqualTo(30_000L * 4000 + maxCommandSpread);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(30_000);
+        assertThat(sumAmounts("a")).isCloseTo(30_000L * 4000, within(3L * SupplySlice.ROUNDING_WH * (40_000 - 4000)));
     }
 
     private void buildCongestedSubstation(int shardCount, SupplyModel supply) {
