@@ -7,6 +7,8 @@
 - **Fix.** The audit prices curtailments itself, from the events and the publications. The posted value counts only between that and what later trades in the slot can
   have gained, and only with a `curtailed` event. Relief's negative spread counts up to its event's energy times the range of the published prices.
 - **Test.** `MoneyPropertiesTest.auditAcceptsCurtailmentsJustAfterANewFeeder` and `RentAccountsTest.auditAcceptsCurtailmentsThatCrossAnEdgeTogetherOnRescaledSlices`
-  fail without the fix. `SupplyAuditTest` plants wrong postings. `auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff` now audits the slot as open, and accepts no violation.
+  fail without the fix. `SupplyAuditTest` plants nine wrong postings that pass without the bounds.
+  Over 498 fault simulations with their slots audited as open, the old audit reported three violations and the new one none.
+  `auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff` now audits the slot as open, and accepts no violation.
 - **Cost.** The audit does not know the order of a minute's trades. Near an edge it takes the order in which the curtailments were worth least.
   It keeps each relief posting with a negative spread.

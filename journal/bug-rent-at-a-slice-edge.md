@@ -26,5 +26,13 @@ test showed that a derating of the supply point then made the spread negative: e
 - An ancestor's cut that does not follow the feeders' shares still moves money from the margin to the spread.
 - Simultaneous deratings of several feeders across an edge make the spread negative. This is a cost of the fix.
 
+## Attempts at the two open cases
+
+- **No event can be exact.** A feeder that cuts across an edge has the same state whether or not a feeder on another shard cuts at that moment, but the right values differ.
+  A curtailment cannot wait for a round.
+- **A better estimate** assumed that an ancestor cuts all feeders in proportion to their load. Over 2,000 random deratings, the spread moved by £211 instead of £626,
+  but ended below −1p in 199 slots instead of 26. It was dropped.
+- **A later posting by the root** was not built. Settlement's margin would then differ from the sum of the homes' statements, and `audit` could no longer recompute it from the events.
+
 In 26 of the 6,000 slots of seeds 0 to 1,999 of `MoneyPropertiesTest.auditAcceptsCurtailments`, the spread ends below −1p, by £5.18 in total.
 `audit` [no longer relies on that value](bug-audit-trusts-spread.md).

@@ -9,6 +9,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -140,16 +141,58 @@ class QueuedFillPriceTest {
 
     @Test
     void orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt() {
-        buildCongestedSubstation(3, createSupply(19_000));
-        grid.place("c", buy(10_000).withPower(20_000));
-        grid.runTicks(40);
-        grid.place("a", buy(5000));
-        grid.runTicks(40);
+        assertOrderPaysTheTrancheAfterAnotherFeedersCancel(1);
+    }
+
+    @Test
+    @ExpectedFailure("the running slot's energy perishes, so its headroom returns before the round")
+    void orderThatTakesHeadroomFromAnotherFeedersCancelInTheRunningSlotPaysTheTrancheAfterIt() {
+        assertOrderPaysTheTrancheAfterAnotherFeedersCancel(0);
+    }
+
+    private void assertOrderPaysTheTrancheAfterAnotherFeedersCancel(int slot) {
+        queueBehindAnotherFeeder(slot);
 
         grid.cancel("c");
         grid.runTicks(40);
 
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
         assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+    }
+
+    private void queueBehindAnotherFeeder(int slot) {
+        buildCongestedSubstation(3, createSupply(19_000));
+        grid.place("c", buy(10_000).withPower(20_000).withSlots(slot, slot));
+        grid.runTicks(40);
+        grid.place("a", buy(5000).withPower(20_000).withSlots(slot, slot));
+        grid.runTicks(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "other"})
+    void cancelledHeadroomReturnsDuringAPartition(String isolatedId) {
+        queueBehindAnotherFeeder(1);
+        grid.getNetwork().isolateMarket(isolatedId);
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+        grid.finishAudit();
+    }
+
+    /** It also takes 7 ticks if the headroom returns at once. */
+    @Test
+    void deratingJustAfterACancelBecomesEffective() {
+        queueBehindAnotherFeeder(1);
+
+        grid.cancel("c");
+        grid.setLimits("substation", 10_000, 20_000);
+        grid.runTicks(7);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        grid.runTicks(40);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
     }
 
     @ParameterizedTest
