@@ -21,5 +21,6 @@ A second test put the two homes on sibling feeders below a congested substation,
   (`DeferredReturns`). The new level has then passed the common parent before the grant. To the parent this equals a slow link.
 - **Test.** `QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` was an expected failure. Its random variant
   passed 400 seeds, and 15 of its 40 fail without the fix.
-- **Cost.** That headroom is idle for the rounds, at most 3 s or 30 s of market time. A derating that needs it waits as long, unless it orders a curtailment. While a third feeder was cut off, the order was filled 2.25 s later. A feeder's snapshot has three more fields.
+- **Cost.** That headroom is idle for the rounds, at most 6 s or 30 s of market time. A derating that needs it waits as long, unless it orders a curtailment: on slow links one was effective after about 3.25 s instead of 1.25 s.
+  While a third feeder was cut off, the order was filled 2.25 s later. A feeder's snapshot has three more fields.
 - **Limit.** The running slot does not wait, because its energy perishes. An order there can still pay the tranche from before the cancel. A test of that is an expected failure.

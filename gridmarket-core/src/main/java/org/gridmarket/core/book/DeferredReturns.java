@@ -11,6 +11,9 @@ import org.gridmarket.core.time.ShardClock;
  * that. A parent would otherwise grant it to a queued order that still has the old tranche. To the parent this equals a slow link.
  */
 final class DeferredReturns {
+    /** A release waits for its depth first, and a further round announces it. */
+    private static final int TIMEOUT_MILLIS = 2 * DepthWait.TIMEOUT_MILLIS;
+
     /** This and a wait for depth must fit between the default gate and its slot. */
     private static final int MARKET_TIMEOUT_MILLIS = 120_000 - DepthWait.MARKET_TIMEOUT_MILLIS;
 
@@ -37,7 +40,7 @@ final class DeferredReturns {
         boolean awaitsRound = book.slices.isLevelOutdated(row) || (rows.get(row) && book.slices.isRoundOpen(slot));
         boolean deferred = awaitsRound && !urgent && slot > 0 && book.boundary.canReachRoot();
         if (deferred && rows.isEmpty()) {
-            deadlineRealMillis = clock.getRealMillis() + DepthWait.TIMEOUT_MILLIS;
+            deadlineRealMillis = clock.getRealMillis() + TIMEOUT_MILLIS;
             deadlineMarketMillis = clock.getMarketMillis() + MARKET_TIMEOUT_MILLIS;
         }
         rows.set(
