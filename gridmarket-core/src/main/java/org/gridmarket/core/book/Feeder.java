@@ -360,7 +360,7 @@ public final class Feeder implements Allocator {
     @Override
     public void transfer(Codec codec) {
         book.transfer(codec);
-        periodReporter.copyFromLink();
+        periodReporter.transfer(codec);
         releaser.transfer(codec);
         recallHandler.transfer(codec);
         closer.transfer(codec);

@@ -413,9 +413,18 @@ public final class FeederSlices {
         long reduction = oldRound.isRepublished(epochSlot) || round.isRepublished(epochSlot)
                 ? 0
                 : oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
-        if (reduction != 0) {
-            listener.onSupplyCostReduced(slot, reduction);
+        reduceSupplyCost(slot, reduction);
+    }
+
+    void reduceSupplyCost(int slot, long amount) {
+        if (amount != 0) {
+            listener.onSupplyCostReduced(slot, amount);
         }
+    }
+
+    /** Must directly follow the transfer of version 2, which has the feeder's own marks in place of {@link #rescaledSlots}. */
+    boolean isRepublishedInVersionTwo(int slot) {
+        return rescaledSlots.get(slot) || signal.round().isRepublished(horizon.toEpochSlot(slot));
     }
 
     /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */

@@ -9,15 +9,17 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.PeriodReport.Account;
 import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
-/** Writes a feeder's {@link PeriodReport}, which is all of its state, for the root's {@link ClosingCorrections}. */
+/** Writes a feeder's {@link PeriodReport} for the root's {@link ClosingCorrections}. */
 public final class PeriodReporter {
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
     private final Ledger ledger;
     private final FeederSlices slices;
+    private final UpgradeCorrections upgradeCorrections;
 
     /** The link's periods and round as last applied. They differ from the link's only inside {@link #applySignal}. */
     private CurvePeriods periods;
@@ -30,11 +32,17 @@ public final class PeriodReporter {
         this.slices = slices;
         horizon = boundary.getHorizon();
         link = boundary.getLink();
+        upgradeCorrections = new UpgradeCorrections(boundary, ledger, slices);
         copyFromLink();
     }
 
-    /** Must follow the transfer of the boundary. */
-    public void copyFromLink() {
+    /** Must follow the transfer of the boundary, the ledger and the slices. */
+    public void transfer(Codec codec) {
+        copyFromLink();
+        upgradeCorrections.transfer(codec);
+    }
+
+    private void copyFromLink() {
         periods = link.getPeriods();
         round = link.getSliceSignal().round();
     }
@@ -44,6 +52,7 @@ public final class PeriodReporter {
         CurvePeriods oldPeriods = periods;
         BalancingRound oldRound = round;
         copyFromLink();
+        upgradeCorrections.applySignal();
         if (periods.lastId() == oldPeriods.lastId()) {
             return;
         }
@@ -56,7 +65,12 @@ public final class PeriodReporter {
                 boolean measured =
                         oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot) && slices.hasEdges(slot);
                 long endWh = measured ? slices.getPayment(slot).reportedWh() : slices.getNetWh(slot);
-                accounts.add(createAccount(slot, oldId, endWh));
+                // The feeders correct the periods of an upgrade themselves.
+                boolean upgraded = upgradeCorrections.isPending(slot);
+                if (upgraded && measured) {
+                    upgradeCorrections.completePayment(slot);
+                }
+                accounts.add(createAccount(slot, upgraded ? CurvePeriods.NO_PERIOD : oldId, endWh));
             }
         }
         sendReport(accounts);

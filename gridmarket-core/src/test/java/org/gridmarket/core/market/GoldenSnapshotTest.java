@@ -97,7 +97,7 @@ class GoldenSnapshotTest {
                 .isEqualTo(Files.readString(DIGEST_FILE));
     }
 
-    private static List<ByteBuffer> readChunks(Path file) throws IOException {
+    static List<ByteBuffer> readChunks(Path file) throws IOException {
         try (InputStream stream = new GZIPInputStream(Files.newInputStream(file))) {
             return Snapshots.splitChunks(stream.readAllBytes());
         }

@@ -20,11 +20,14 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the markets of the {@link ReleaseFixture}. */
 class ReleasedStateTest {
@@ -142,6 +145,33 @@ class ReleasedStateTest {
                         RecordedEvent::sumEnergyWh,
                         RecordedEvent::sumAmounts)
                 .containsExactly(buyerId, EventType.CURTAILED, -500L, -fill.amount() / 5);
+    }
+
+    /**
+     * Each chunk of the file is a shard that {@code 55f484b} wrote between a trade and its balancing round. Slot 1 has 10 kWh at 4,000,
+     * and the next price is 20,000.
+     */
+    @ParameterizedTest
+    @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
+    void supplierGetsTheCostOfTradesThatRulesVersionTwoHadNotBalanced(int shardCount, long importWh)
+            throws IOException {
+        shards.clear();
+        Path file = Path.of("src/test/resources/unbalanced-" + shardCount + "-shards-format-2.bin.gz");
+        for (ByteBuffer shard : GoldenSnapshotTest.readChunks(file)) {
+            shards.add(MarketShard.restore(Snapshots.splitChunks(Snapshots.copyBytes(shard)), output));
+        }
+
+        for (int tick = 0; tick < 80; tick++) {
+            runTick(TestGrid.toSlotMillis(tick < 40 ? 0 : 2));
+            shards.replaceAll(shard -> MarketShard.restore(Snapshots.takeSnapshot(shard), output));
+        }
+
+        long cost = importWh * 4000 + Math.max(0, importWh - 10_000) * (20_000 - 4000);
+        assertThat(shards.stream()
+                        .flatMap(shard -> shard.getQueries().listSettlement(0, Long.MAX_VALUE).stream())
+                        .mapToLong(row -> row.money().paidToSupply().longValueExact())
+                        .sum())
+                .isCloseTo(cost, within(100_000L));
     }
 
     private void runTick(long marketMillis) {
