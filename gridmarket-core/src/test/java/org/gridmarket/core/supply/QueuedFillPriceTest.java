@@ -21,6 +21,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,9 +102,25 @@ class QueuedFillPriceTest {
 
     /** Only the bronze order's feeder is on the parent's shard. */
     @Test
-    @ExpectedFailure("a feeder cannot tell whether its request in transit will outrank the cause of a recall")
     void fillKeepsWaitingIfARecallCrossesItsRequest() {
         assertGoldPaysTheLowPriceBesideBronze(2);
+    }
+
+    /** The derating arrives {@code tickCount} ticks into the fill's wait. It also takes 7 ticks if its recall is not deferred. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "2, 1", "2, 2", "4, 0", "4, 1", "4, 2"})
+    void deratingDuringAWaitBecomesEffective(int shardCount, int tickCount) {
+        buildGrid(60_000, 100_000, 3, shardCount, createSupply(16_000));
+        publishSupply(createSupply(16_000), 1);
+        grid.place("a", buy(6000).withPower(22_000).withSlots(0, 0));
+        grid.runTicks(tickCount);
+
+        grid.setLimits("gsp", 4000, 1_000_000);
+        grid.runTicks(7);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+        grid.finishAudit();
     }
 
     private void assertGoldPaysTheLowPriceBesideBronze(int shardCount) {
@@ -123,22 +140,79 @@ class QueuedFillPriceTest {
     }
 
     @Test
-    @ExpectedFailure("a substation grants released headroom before the new level has returned from the supply point")
     void orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt() {
-        grid = GridBuilder.describeTree(400_000, 20_000, 100_000)
-                .addNode("other", "gsp", 100_000)
-                .assignShards(3)
-                .build();
-        publishSupply(createSupply(19_000), 2);
-        grid.place("c", buy(10_000).withPower(20_000));
-        grid.runTicks(40);
-        grid.place("a", buy(5000));
-        grid.runTicks(40);
+        assertOrderPaysTheTrancheAfterAnotherFeedersCancel(1);
+    }
+
+    @Test
+    @ExpectedFailure("the running slot's energy perishes, so its headroom returns before the round")
+    void orderThatTakesHeadroomFromAnotherFeedersCancelInTheRunningSlotPaysTheTrancheAfterIt() {
+        assertOrderPaysTheTrancheAfterAnotherFeedersCancel(0);
+    }
+
+    private void assertOrderPaysTheTrancheAfterAnotherFeedersCancel(int slot) {
+        queueBehindAnotherFeeder(slot);
 
         grid.cancel("c");
         grid.runTicks(40);
 
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
         assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+    }
+
+    private void queueBehindAnotherFeeder(int slot) {
+        buildCongestedSubstation(3, createSupply(19_000));
+        grid.place("c", buy(10_000).withPower(20_000).withSlots(slot, slot));
+        grid.runTicks(40);
+        grid.place("a", buy(5000).withPower(20_000).withSlots(slot, slot));
+        grid.runTicks(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "other"})
+    void cancelledHeadroomReturnsDuringAPartition(String isolatedId) {
+        queueBehindAnotherFeeder(1);
+        grid.getNetwork().isolateMarket(isolatedId);
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+        grid.finishAudit();
+    }
+
+    /** It also takes 7 ticks if the headroom returns at once. */
+    @Test
+    void deratingJustAfterACancelBecomesEffective() {
+        queueBehindAnotherFeeder(1);
+
+        grid.cancel("c");
+        grid.setLimits("substation", 10_000, 20_000);
+        grid.runTicks(7);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        grid.runTicks(40);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("org.gridmarket.core.supply.MoneyPropertiesTest#listSeeds")
+    void orderThatTakesHeadroomFromAnotherFeedersCancelPaysNoTrancheFromBeforeIt(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        SupplyModel supply = SupplyModel.createRandom(random, 30_000);
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        long importWh = side.getDirection().getSign() * random.nextLong(1000, 10_000);
+        buildCongestedSubstation(random.nextInt(1, 6), supply);
+        grid.place("c", TestOrder.of(side, 10_000).withPower(20_000));
+        grid.runTicks(40);
+        grid.place("a", TestOrder.of(side, Math.abs(importWh)).withPower(20_000));
+        grid.runTicks(random.nextInt(30, 40));
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(importWh);
+        assertThat(sumAmounts("a")).isCloseTo(supply.computeCost(0, importWh), within(6 * supply.computePriceRange()));
     }
 
     @Test
@@ -149,8 +223,17 @@ class QueuedFillPriceTest {
         grid.place("a", buy(30_000).withPower(22_000).withSlots(0, 3));
         grid.runTicks(40);
 
-        long maxCommandSpread = 100_000_000;
-        assertThat(sumAmounts("a")).isLessThanOrEqualTo(30_000L * 4000 + maxCommandSpread);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(30_000);
+        assertThat(sumAmounts("a")).isCloseTo(30_000L * 4000, within(3L * SupplySlice.ROUNDING_WH * (40_000 - 4000)));
+    }
+
+    private void buildCongestedSubstation(int shardCount, SupplyModel supply) {
+        grid = GridBuilder.describeTree(400_000, 20_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .assignShards(shardCount)
+                .build();
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), supply.baseWatts()))));
+        publishSupply(supply, 2);
     }
 
     private static SupplyModel createSupply(int lowPriceWatts) {
