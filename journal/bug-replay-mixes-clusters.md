@@ -7,4 +7,5 @@
 - **Test:** `StoredClusterTest.refusesNodesOfTwoClusters`, which failed without the fix.
 
 A later test of the same kind named the parent of a local cluster and a backup. The search ended one level above the cluster's shards, so `replay` read only
-the backup and exited with 0. It now refuses a replica at that level. `StoredClusterTest.refusesToReadOnlyTheBackupBesideACluster` failed without the fix.
+the backup and exited with 0. It now refuses a search that finds only backups below the named directory. A first fix refused replicas one level
+too deep, and an independent test passed it with two levels. `StoredClusterTest.refusesToReadOnlyTheBackupBesideACluster` failed without the fix.

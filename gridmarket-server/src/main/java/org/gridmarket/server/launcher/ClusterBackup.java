@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterBackup(Path directory) {
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
-    private static final String STATE_FILE_NAME = "control-state.bin";
+    static final String STATE_FILE_NAME = "control-state.bin";
     private static final int COPY_THREAD_COUNT = 16;
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
 

@@ -22,16 +22,18 @@ public record StoredCluster(Path dataDirectory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoredCluster.class);
 
     /** A node's control state and a backup's, relative to the parent of the directory of shards. */
-    private static final List<String> STATE_FILE_PATHS = List.of("control/state.bin", "control-state.bin");
+    private static final List<String> STATE_FILE_PATHS = List.of("control/state.bin", ClusterBackup.STATE_FILE_NAME);
 
     /** Throws {@link InvalidInputException} unless the control states are of one cluster, and each shard of the newest has a directory. */
     public void requireAllShards() {
         Map<Integer, List<ShardDirectory>> replicasByShardId = Replay.findReplicas(dataDirectory);
-        List<ControlState> states = replicasByShardId.values().stream()
+        List<Path> directories = replicasByShardId.values().stream()
                 .flatMap(List::stream)
-                .map(replica -> DurableFiles.getParent(replica.path()))
+                .map(replica -> DurableFiles.getParent(DurableFiles.getParent(replica.path())))
                 .distinct()
-                .flatMap(shardsDirectory -> STATE_FILE_PATHS.stream().map(shardsDirectory::resolveSibling))
+                .toList();
+        List<ControlState> states = directories.stream()
+                .flatMap(directory -> STATE_FILE_PATHS.stream().map(directory::resolve))
                 .filter(Files::exists)
                 .flatMap(StoredCluster::readState)
                 .toList();
@@ -49,6 +51,13 @@ public record StoredCluster(Path dataDirectory) {
                 .orElseThrow(() -> new InvalidInputException("data directory " + dataDirectory + " lacks a readable "
                         + String.join(" or ", STATE_FILE_PATHS) + ", which lists the shards"));
         requireShards(new ControlView(state), replicasByShardId);
+        // A backup is less deep than a cluster's nodes, so the search may have found it in place of them.
+        if (!Files.exists(dataDirectory.resolve(ClusterBackup.STATE_FILE_NAME))
+                && directories.stream()
+                        .allMatch(directory -> Files.exists(directory.resolve(ClusterBackup.STATE_FILE_NAME)))) {
+            throw new InvalidInputException("the search of data directory " + dataDirectory + " found only the backups "
+                    + directories + "; name the directory of one backup or cluster");
+        }
     }
 
     private void requireShards(ControlView view, Map<Integer, List<ShardDirectory>> replicasByShardId) {

@@ -42,14 +42,14 @@ class StoredClusterTest {
     void refusesToReadOnlyTheBackupBesideACluster(@TempDir Path directory) throws IOException {
         ControlState.Builder state = ControlState.newBuilder().setFormatVersion(ControlView.FORMAT_VERSION);
         state.addShardsBuilder().setId(1);
-        Files.createDirectories(directory.resolve("cluster/nodes/node-1/data/shards/1"));
+        Files.createDirectories(directory.resolve("clusters/a/nodes/node-1/data/shards/1"));
         Files.createDirectories(directory.resolve("backup/shards/1"));
         ControlStateFile.writeState(directory.resolve("backup/control-state.bin"), state.build());
 
         new StoredCluster(directory.resolve("backup")).requireAllShards();
         assertThatThrownBy(new StoredCluster(directory)::requireAllShards)
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessageContaining("replica " + directory.resolve("cluster/nodes/node-1/data/shards/1"));
+                .hasMessageContaining("only the backups [" + directory.resolve("backup") + "]");
     }
 
     @Test

@@ -45,19 +45,12 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
     /** Finds the shards of all nodes below {@code dataDirectory}, by ascending id. */
     static List<StoredShard> findAll(Path dataDirectory) {
         Map<Integer, List<ShardDirectory>> replicasByShardId = new TreeMap<>();
-        try (Stream<Path> paths = Files.walk(dataDirectory, MAX_SEARCH_DEPTH + 1, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path path :
-                    paths.filter(StoredShard::isReplicaDirectory).sorted().toList()) {
-                if (dataDirectory.relativize(path).getNameCount() > MAX_SEARCH_DEPTH) {
-                    // The parent of a local cluster's directory may also hold backups and other clusters.
-                    throw new InvalidInputException("replica " + path + " is more than " + MAX_SEARCH_DEPTH
-                            + " levels below data directory " + dataDirectory
-                            + "; name the directory of one cluster or backup");
-                }
-                replicasByShardId
-                        .computeIfAbsent(Integer.parseInt(path.getFileName().toString()), id -> new ArrayList<>())
-                        .add(new ShardDirectory(path));
-            }
+        try (Stream<Path> paths = Files.walk(dataDirectory, MAX_SEARCH_DEPTH, FileVisitOption.FOLLOW_LINKS)) {
+            paths.filter(StoredShard::isReplicaDirectory)
+                    .sorted()
+                    .forEach(path -> replicasByShardId
+                            .computeIfAbsent(Integer.parseInt(path.getFileName().toString()), id -> new ArrayList<>())
+                            .add(new ShardDirectory(path)));
         } catch (IOException | UncheckedIOException exception) {
             throw new InvalidInputException(
                     "cannot read data directory " + dataDirectory + ": " + exception, exception);
